@@ -100,10 +100,4 @@ The shares were counted offline at 20,000 workers.
 
 ### The limit
 
-At 100,000 workers a manager would spend 3 to 5 cores and 270 MB/s on polls (extrapolated), so concentrators must then build the proofs. They do not yet, and
-directory updates cross the trunk. The design:
-
-- Every 100 ms the manager walks the previous and the current trie together, and sends each concentrator the nodes that differ, the certificate, and the networks that each
-  worker has joined or left. The concentrator checks the root, and gives a `directory.Source` of its copy to `directory.NewResponse`.
-- It passes a request on to the manager if a query names a task or has no digest. The worker accepts the latter only at the height of its assignment, which the copy may lack.
-- It needs the manager's limits for each key, and a faulty manager in the lab must be able to misbehave through it.
+At 100,000 workers a manager would spend 3 to 5 cores and 270 MB/s on polls (extrapolated), so concentrators must then build the proofs. [They now do.](directory-replica.md)

@@ -8,11 +8,11 @@ Found by calculation in a design review of large fleets, and in the lab (models)
 assignment updates, which are a quarter of the directory's bytes. The limit was thus 10 MiB/s, the need of about 3,700 workers at the peak workload. After one pause had halved the
 window, it did not return to its size, and 1,000 workers exceeded the limit.
 
-**Fix.** The limit is at least an allowance of 10 KiB/s for each worker. It is withdrawn when the pacer's probes are late, and returns within 4 s while they are timely.
+**First fix.** The limit is at least an allowance of 10 KiB/s for each worker. It is withdrawn when the pacer's probes are late, and returns within 4 s while they are timely.
 If they are late again before it has returned, that takes 32 s, and then 256 s.
 `quorate_manager_queued_directory_requests_total` counts the requests that wait.
 
-**Tests.** `TestDirectoryUpdatesOfALargeFleetAreNotDelayed` and `TestDirectoryRateYieldsToCongestionAndRecovers`.
+Its tests are `TestDirectoryUpdatesOfALargeFleetAreNotDelayed` and `TestDirectoryRateYieldsToCongestionAndRecovers`.
 
 **What failed.** The first fix halved the allowance, and restored it at a fixed pace of 3 s. With 600 workers on managers' links of 15 Mbit/s, which cannot carry the directory,
 the effect p99 was 4.8 and 9.1 s. It is 0.42 s without an allowance, and 0.44 s with the backoff (one run each).
@@ -20,4 +20,9 @@ the effect p99 was 4.8 and 9.1 s. It is 0.42 s without an allowance, and 0.44 s 
 On 20 machines at ten times the fleet, that first fix gave an effect p99 of 36 s: most probes were late, and a few timely ones kept the allowance. It is therefore also withdrawn
 while more than half of the recent probes are late (`TestMostlyLateProbesShowCongestionDespiteTimelyOnes`). With that rule the p99 was 1.0 s, but [most requests still waited](../ten-times-at-level-5.md).
 
-**What remains.** Commands have priority, so endpoints still arrive late while a link or the workers' processors are overloaded, and for up to 80 s afterwards at the peak workload's need.
+**Second fix.** Each concentrator responds to polls from [a replica of the directory](../directory-replica.md), so they wait for no rate, processor or trunk of the manager. A manager without concentrators
+also sends beyond its allowance while its link's queue is empty, so it recovers from a congestion within about a second instead of up to 80 s. The lab now times every removal, and counts a delay beyond the stop delay as a violation.
+
+**Tests.** `TestConcentratorsDeliverEndpointsInTimeBesideAFaultyManager`, `TestDirectoryUpdatesResumeWithinTheStopDelayAfterACongestion` and `TestEndpointsAreTimedFromTheirRemoval`.
+
+**What remains.** A link that cannot carry the directory, about 3 KB/s for each worker at the peak workload, still delivers endpoints late. Giving it priority over commands there paused commits, and did not meet the stop delay either.
