@@ -57,5 +57,37 @@ The allowance of NET-43 returned only after 32 or 256 s if probes were late twic
 **The wrong guess** was that the pacer's window would do. It shrinks only at a delay of 200 ms, which a lasting load then keeps in the link's queue. Commits paused for 1.9 s, and four of seven views were skipped. The new window looks at the
 fastest echo of each step, so slow workers do not count as congestion either.
 
-## Measurements
+On links of 30 Mbit/s, which can carry it, the window matters more. These runs alternated on the same busy machine, with seeds 4321 to 4323:
 
+| | the allowance alone | with the window |
+| --- | --- | --- |
+| Endpoint p99, s | 4.9, 4.5, 1.1 | 1.3, 1.2, 0.7 |
+| Violations | 48,635; 44,268; 0 | 72; 0; 0 |
+| Effect p99, s | 0.73, 0.61, 0.25 | 0.74, 0.50, **1.09** |
+
+Two repetitions of the last seed with the window gave an effect p99 of 0.21 and 1.12 s, the latter with 54 violations of up to 2.5 s. In the first of its runs, the setup had overflowed the link's queue, and a leader
+was replaced in the first second. Whether the window makes that more likely has not been separated from the machine's noise.
+
+## Four times the fleet
+
+These runs alternated on an idle AMD EPYC machine of 32 cores, with seeds 4311 to 4313. Manager 2 withholds the directory. "Before" is commit `f7f55958` with the replica disabled, and "after" is `c06d15ec`.
+
+```sh
+quorate-lab generate a.jsonl.gz --seed 4311 --duration 10s --multiple 4 --services-per-network 5 --fault byzantine:manager:2:slow@1s
+quorate-lab run a.jsonl.gz --no-pin --concentrators 1
+```
+
+| | before | after |
+| --- | --- | --- |
+| Endpoint p99, ms | 16,919; 3,667; 3,310 | 1,058; 1,067; 1,054 |
+| Endpoint maximum, ms | 19,106; 5,901; 6,174 | 1,249; 1,295; 1,368 |
+| Violations | 117,091; 26,794; 30,855 | 0; 0; 0 |
+| A manager's polls that wait, a second | 3,940; 3,113; 3,603 | 0; 0; 0 |
+| Its directory output, MB/s | 4.2; 17.7; 13.7 | 0.55; 0.53; 0.54 |
+| Its cores | 1.84; 1.77; 1.78 | 1.31; 1.35; 1.29 |
+| The cores of four concentrators | 3.8; 4.1; 4.1 | 4.9; 4.8; 4.8 |
+| Effect p99, ms | 264; 285; 253 | 213; 204; 220 |
+| The same without concentrators | 914; 217; 215 | 210; 323; 169 |
+
+Without concentrators, no poll waited in either version, and neither had a violation. **Without networks, the effect p99 is 117 or 118 ms, so that goal is not shown.** The processes used 27 of the 32 cores with networks, 16 of them for the agents, so the
+difference may be the machine's. Ten times the fleet needs separate machines.
