@@ -97,7 +97,8 @@ func (a *Agent) admitTask(assignment *workerpb.Assignment, assigned *workerpb.As
 		a.failLaunch(admitted, err)
 	case isImmediate && len(assigned.CopyIds) == 0:
 		var status driver.Status
-		if isAuthorized = a.callDriver(assignment, func(d driver.Driver) { status = d.Start(request) }); isAuthorized {
+		isAuthorized = a.callDriver(assignment, func(d driver.Driver) { status = d.Start(request) }) && (status.Started || status.Exited)
+		if isAuthorized {
 			a.finishLaunch(admitted, status)
 		}
 	default:
@@ -118,6 +119,7 @@ func (a *Agent) createRequest(assigned *workerpb.AssignedTask, encodedSpec []byt
 	request.RequiredVolumeMask, request.AdoptedVolumeMask = assigned.RequiredVolumeMask, assigned.AdoptedVolumeMask
 	request.RunsToCompletion, request.GPUMask = assigned.RunsToCompletion, assigned.GpuMask
 	request.ChecksImageVolumes = assigned.ChecksImageVolumes
+	request.IsAuthorized = func() bool { return a.isStartAuthorized(identity) }
 	if err := request.Spec.UnmarshalVT(encodedSpec); err != nil {
 		return request, err
 	}
@@ -140,6 +142,16 @@ func (a *Agent) createRequest(assigned *workerpb.AssignedTask, encodedSpec []byt
 		Service: identity.Service, Worker: a.config.Name, TaskID: identity.ID, Slot: identity.Slot,
 	})
 	return request, nil
+}
+
+// isStartAuthorized reports whether the guard authorizes an assignment with identity. The caller does not hold the mutex.
+func (a *Agent) isStartAuthorized(identity driver.Identity) bool {
+	a.mutex.Lock()
+	current := *a.guard
+	a.mutex.Unlock()
+	// The Unlock of a contended mutex yields the processor, so the clock is read after it.
+	assignment, err := current.AuthorizeAction(time.Now())
+	return err == nil && isAssigned(assignment, identity)
 }
 
 // prepareTask locates the copies with copyIDs and runs Prepare in the background, and reports whether assignment stayed authorized.

@@ -265,8 +265,9 @@ func (m *fakeManager) send(response *workerpb.WorkerResponse) {
 // recordingDriver is the memory driver with a record of the starts, and with hooks.
 type recordingDriver struct {
 	*memory.Driver
-	// beforeStart, if set, may block a start. With ignoresStop, a task runs until ExitTask.
-	beforeStart func(taskID uint64)
+	// beforeCheck and beforeStart, if set, may block a start before and after Task.MayStart.
+	beforeCheck, beforeStart func(taskID uint64)
+	// With ignoresStop, a task runs until ExitTask.
 	ignoresStop bool
 	// blocksStart makes Start wait for its cancellation.
 	blocksStart bool
@@ -291,6 +292,13 @@ func (d *recordingDriver) Prepare(ctx context.Context, task driver.Task) error {
 }
 
 func (d *recordingDriver) Start(task driver.Task) driver.Status {
+	if d.beforeCheck != nil {
+		d.beforeCheck(task.ID)
+	}
+	if !task.MayStart() {
+		return driver.Status{TaskID: task.ID}
+	}
+	task.IsAuthorized = nil
 	if d.beforeStart != nil {
 		d.beforeStart(task.ID)
 	}

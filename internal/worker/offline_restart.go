@@ -236,11 +236,13 @@ func (a *Agent) launchRun(ctx context.Context, plan *restartPlan, request driver
 			err = d.Prepare(ctx, request)
 		}
 	}
-	a.mutex.Lock()
-	isAuthorized := ctx.Err() == nil && a.guard.AuthorizeOfflineRestart(order, time.Now()) == nil
-	a.mutex.Unlock()
+	request.IsAuthorized = func() bool {
+		a.mutex.Lock()
+		defer a.mutex.Unlock()
+		return ctx.Err() == nil && a.guard.AuthorizeOfflineRestart(order, time.Now()) == nil
+	}
 	switch {
-	case !isAuthorized:
+	case !request.MayStart():
 		d.Remove(request.ID)
 		return driver.Status{}
 	case err != nil:

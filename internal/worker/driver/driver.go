@@ -27,7 +27,7 @@ type Driver interface {
 	Prepare(ctx context.Context, task Task) error
 	// Start returns when the prepared task runs, may run, or has failed to start. It never runs an ID twice, unless Remove came between.
 	// A status with neither Started nor Exited means that none of the task's code has run, and that it needs Remove and
-	// another Prepare.
+	// another Prepare. That is the result if Task.MayStart fails.
 	Start(task Task) Status
 	// Stop sends the task's stop signal, and kills the task after its grace period. It does not wait for the exit.
 	Stop(taskID uint64)
@@ -108,7 +108,13 @@ type Task struct {
 	// Cancelled, unless nil, is closed when the task is omitted or the agent stops. A Start that waits for an engine then
 	// returns soon, and does not run the task if it can still prevent that.
 	Cancelled <-chan struct{}
+	// IsAuthorized, unless nil, reports whether the agent may start the task at this moment. Drivers call it through MayStart.
+	IsAuthorized func() bool
 }
+
+// MayStart reports whether the task's code may run now. The agent's own check can be arbitrarily old after a wait for a
+// processor, a disk or an engine, so Start calls it after its last such wait, and without a mutex of the driver.
+func (t *Task) MayStart() bool { return t.IsAuthorized == nil || t.IsAuthorized() }
 
 // Record is what a driver knows of a task.
 type Record struct {

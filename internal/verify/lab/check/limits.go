@@ -20,7 +20,7 @@ const (
 	recoveryAllowance = 5 * time.Second
 	// inFlightAllowance is how long before a fault a request may have started and still count as affected by it.
 	inFlightAllowance = time.Second
-	// lateStartAllowance is added to the lease, for the time that an agent needs to start the tasks of an assignment update.
+	// lateStartAllowance is added to the lease, for the time by which a manager that confirms it may lag (freshness.MaxLeaseStaleness).
 	lateStartAllowance = 2 * time.Second
 	// maxManagerHistoryGap is how long before the final read a manager's history may end. It records a sample each second.
 	maxManagerHistoryGap = 10 * time.Second

@@ -173,7 +173,7 @@ func (c *checker) applyWorkerEvent(s *source, at clock.Time, event *history.Work
 	case event.Started != 0:
 		a.running[event.Started] = true
 		if started := c.findTask(event.Worker, event.Started, "started"); started != nil {
-			c.checkStart(started, at-s.maxError)
+			c.checkStart(started, at-s.maxError, event.AuthorizationAge)
 			started.startedAt = min(started.startedAt, at)
 			c.beginRun(started, at)
 			// The driver can report an exit before Start returns.
@@ -200,7 +200,7 @@ func (c *checker) applyWorkerEvent(s *source, at clock.Time, event *history.Work
 	}
 }
 
-func (c *checker) checkStart(started *task, at clock.Time) {
+func (c *checker) checkStart(started *task, at, authorizationAge clock.Time) {
 	endpoint := c.getWorkerEndpoint(started.Worker)
 	if started.startedAt != clock.Never && c.isOfflineRestart(started, at) {
 		c.report.Checked.OfflineRestarts++
@@ -210,10 +210,14 @@ func (c *checker) checkStart(started *task, at clock.Time) {
 	if started.startedAt != clock.Never {
 		c.addViolation(RuleRepeatedStart, "worker %s started task %d twice", endpoint.Worker, started.ID)
 	}
-	// A pause can separate an agent's lease check from the start by any time.
-	if started.removed != nil && at.Sub(started.removed.committedAt) > streampb.LeaseDuration+lateStartAllowance &&
-		!c.timeline.wasAffected(endpoint, at, trace.ActionPause) {
-		c.addViolation(RuleLateStart, "worker %s started task %d %v after its removal", endpoint.Worker, started.ID, at.Sub(started.removed.committedAt))
+	if started.removed == nil {
+		return
+	}
+	// No process can make its last check and the start atomic, so the time of that check counts. Without one, a pause
+	// can separate the agent's own check from the start by any time.
+	delay := (at - authorizationAge).Sub(started.removed.committedAt)
+	if delay > streampb.LeaseDuration+lateStartAllowance && (authorizationAge > 0 || !c.timeline.wasAffected(endpoint, at, trace.ActionPause)) {
+		c.addViolation(RuleLateStart, "worker %s started task %d %v after its removal", endpoint.Worker, started.ID, delay)
 	}
 }
 

@@ -1,9 +1,11 @@
 package component
 
 import (
+	"cmp"
 	"sync"
 
 	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/internal/verify/lab/clock"
 	"github.com/quorate/quorate/internal/verify/lab/history"
 	"github.com/quorate/quorate/internal/verify/lab/trace"
 	"github.com/quorate/quorate/internal/worker/driver"
@@ -79,9 +81,18 @@ func (d *recordingDriver) Attach(report func(driver.Status)) ([]driver.Record, e
 }
 
 func (d *recordingDriver) Start(task driver.Task) driver.Status {
-	status := d.fleetDriver.Start(task)
+	var checkedAt clock.Time
+	observed := task
+	observed.IsAuthorized = func() bool {
+		checkedAt = clock.Now()
+		return task.MayStart()
+	}
+	status := d.fleetDriver.Start(observed)
 	if status.Started {
-		d.record(history.WorkerEvent{Started: task.ID})
+		now := clock.Now()
+		d.history.Append(history.Record{Time: now, Worker: &history.WorkerEvent{
+			Worker: d.worker, Started: task.ID, AuthorizationAge: now - cmp.Or(checkedAt, now),
+		}})
 		d.endpoints.addTask(task)
 	}
 	if status.Exited {

@@ -305,6 +305,8 @@ type WorkerEvent struct {
 	Started uint64 `json:"started,omitempty"`
 	Stopped uint64 `json:"stopped,omitempty"`
 	Exited  uint64 `json:"exited,omitempty"`
+	// AuthorizationAge accompanies Started. It is the time since the driver began its last call of Task.MayStart.
+	AuthorizationAge clock.Time `json:"authorization_age,omitempty"`
 	// OrderHeight is the height of an assignment update that the agent has verified and acted on.
 	OrderHeight uint64 `json:"order_height,omitempty"`
 	// HasGainedLease is recorded only by synthetic workers.

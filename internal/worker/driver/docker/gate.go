@@ -139,10 +139,11 @@ func (d *Driver) getGateDirectory(t *task) string {
 }
 
 // startBehindGate calls requestStart, and connect when the gate in directory runs. It releases the gate only after both
-// have succeeded: until the engine has responded, it has not stored that the container runs. The end of ctx does not
-// interrupt a release that has begun.
+// have succeeded, and then mayStart: until the engine has responded, it has not stored that the container runs. The end of
+// ctx does not interrupt a release that has begun.
 func startBehindGate(
-	ctx context.Context, directory string, command gate.Command, requestStart func() error, connect func(ctx context.Context, pid int) error,
+	ctx context.Context, directory string, command gate.Command, requestStart func() error, mayStart func() bool,
+	connect func(ctx context.Context, pid int) error,
 ) (result startResult) {
 	if err := gate.Install(directory); err != nil {
 		return startResult{err: err}
@@ -166,6 +167,9 @@ func startBehindGate(
 			case <-started:
 			case <-releaseCtx.Done():
 				return command, releaseCtx.Err()
+			}
+			if !mayStart() {
+				return command, errStartHeld
 			}
 			if !stopCancellation() {
 				return command, ctx.Err()

@@ -13,7 +13,7 @@ import (
 	"github.com/quorate/quorate/internal/worker/driver"
 )
 
-var errStartHeld = errors.New("the engine was unavailable, so the managers may have moved the task")
+var errStartHeld = errors.New("the engine was unavailable or the start is no longer authorized, so the managers may have moved the task")
 
 // startResult is the outcome of an attempt to start a container.
 type startResult struct {
@@ -40,7 +40,7 @@ func (d *Driver) Start(request driver.Task) driver.Status {
 	}
 	t.hasBeenStarted = true
 	d.mutex.Unlock()
-	result, isRepeatable := d.attemptStart(t, request.Cancelled)
+	result, isRepeatable := d.attemptStart(t, &request)
 	var failure string
 	if result.err != nil && !isRepeatable && !result.mayHaveRun {
 		// The engine stores only the exit code of a gate.
@@ -67,12 +67,12 @@ func (d *Driver) Start(request driver.Task) driver.Status {
 
 // attemptStart also reports whether the start has failed only because it was cancelled, or the engine has restarted, hung
 // or lost the container, before the task's command could run.
-func (d *Driver) attemptStart(t *task, cancelled <-chan struct{}) (_ startResult, isRepeatable bool) {
+func (d *Driver) attemptStart(t *task, request *driver.Task) (_ startResult, isRepeatable bool) {
 	ctx, cancel := context.WithTimeout(d.ctx, startTimeout)
 	defer cancel()
 	go func() {
 		select {
-		case <-cancelled:
+		case <-request.Cancelled:
 			cancel()
 		case <-ctx.Done():
 		}
@@ -81,7 +81,7 @@ func (d *Driver) attemptStart(t *task, cancelled <-chan struct{}) (_ startResult
 	if err := d.checkEngineInstance(ctx, t.EngineInstance); err != nil {
 		return startResult{err: err}, true
 	}
-	result := d.startContainer(ctx, t)
+	result := d.startContainer(ctx, t, request.MayStart)
 	isRuntimeRestart := d.trackRuntimeOutage(result.err)
 	if result.err == nil || result.pendingStart != nil || t.command != nil && result.mayHaveRun {
 		return result, false
@@ -135,13 +135,13 @@ func (d *Driver) requestStart(ctx context.Context, t *task) error {
 	return err
 }
 
-func (d *Driver) startContainer(ctx context.Context, t *task) startResult {
+func (d *Driver) startContainer(ctx context.Context, t *task, mayStart func() bool) startResult {
 	d.registerHostTask(t)
 	if t.command == nil {
-		return d.startWithoutGate(ctx, t)
+		return d.startWithoutGate(ctx, t, mayStart)
 	}
 	requestStart := func() error { return d.requestStart(ctx, t) }
-	return startBehindGate(ctx, d.getGateDirectory(t), t.command.Command, requestStart, func(ctx context.Context, pid int) error {
+	return startBehindGate(ctx, d.getGateDirectory(t), t.command.Command, requestStart, mayStart, func(ctx context.Context, pid int) error {
 		switch err := checkDeviceVolumes(pid, t.deviceVolumes); {
 		case err != nil:
 			return err
@@ -156,14 +156,14 @@ func (d *Driver) startContainer(ctx context.Context, t *task) startResult {
 
 // startWithoutGate requests the start only if the runtime responds, because nothing can withdraw that request. For the
 // same reason the request outlasts ctx, and the result then has pendingStart.
-func (d *Driver) startWithoutGate(ctx context.Context, t *task) startResult {
+func (d *Driver) startWithoutGate(ctx context.Context, t *task, mayStart func() bool) startResult {
 	if d.checkRuntime(ctx) != nil || ctx.Err() != nil {
 		return startResult{err: cmp.Or(ctx.Err(), errStartHeld)}
 	}
 	d.ungatedStartCount.Add(1)
 	// The delay lets the agent report the task as started before the managers move the unstarted ones.
 	defer time.AfterFunc(d.config.EngineTimeout/3, func() { d.ungatedStartCount.Add(-1) })
-	if d.startHold.IsActive() {
+	if d.startHold.IsActive() || !mayStart() {
 		return startResult{err: errStartHeld}
 	}
 	var err error

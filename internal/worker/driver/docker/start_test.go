@@ -24,7 +24,11 @@ import (
 )
 
 func TestGateIsReleasedOnlyAfterTheEngineHasConfirmedTheStart(t *testing.T) {
-	for _, startErr := range []error{nil, errors.New("the engine has exited")} {
+	for _, expectedErr := range []error{nil, errors.New("the engine has exited"), errStartHeld} {
+		mayStart, startErr := true, expectedErr
+		if errors.Is(expectedErr, errStartHeld) {
+			startErr = nil
+		}
 		directory, connected, command := t.TempDir(), make(chan struct{}), make(chan string, 1)
 		requestStart := func() error {
 			connection := lo.Must(net.Dial("unixpacket", filepath.Join(directory, "socket")))
@@ -34,18 +38,20 @@ func TestGateIsReleasedOnlyAfterTheEngineHasConfirmedTheStart(t *testing.T) {
 				command <- path
 			}()
 			<-connected
+			mayStart = !errors.Is(expectedErr, errStartHeld)
 			return startErr
 		}
 		recordPath := filepath.Join(directory, "record")
 		require.NoError(t, gate.CreateRecord(recordPath))
-		result := startBehindGate(t.Context(), directory, gate.Command{Name: "/app", RecordPath: recordPath}, requestStart, func(context.Context, int) error {
+		connect := func(context.Context, int) error {
 			close(connected)
 			return nil
-		})
-		require.Equal(t, startErr, result.err)
-		require.Equal(t, startErr == nil, result.mayHaveRun)
-		require.Equal(t, lo.Ternary(startErr == nil, "/app\x00", ""), <-command)
-		require.Equal(t, startErr == nil, lo.Must(gate.ReadRecord(recordPath)).HasStarted)
+		}
+		result := startBehindGate(t.Context(), directory, gate.Command{Name: "/app", RecordPath: recordPath}, requestStart, func() bool { return mayStart }, connect)
+		require.Equal(t, expectedErr, result.err)
+		require.Equal(t, expectedErr == nil, result.mayHaveRun)
+		require.Equal(t, lo.Ternary(expectedErr == nil, "/app\x00", ""), <-command)
+		require.Equal(t, expectedErr == nil, lo.Must(gate.ReadRecord(recordPath)).HasStarted)
 	}
 }
 
@@ -210,7 +216,7 @@ func TestGateThatCannotExecuteItsCommandHasNotRun(t *testing.T) {
 		t.Cleanup(func() { _ = connection.Close() })
 		return binary.Write(connection, binary.NativeEndian, -int64(syscall.ENOENT))
 	}
-	result := startBehindGate(t.Context(), directory, command, requestStart, func(context.Context, int) error { return nil })
+	result := startBehindGate(t.Context(), directory, command, requestStart, new(driver.Task).MayStart, func(context.Context, int) error { return nil })
 	require.ErrorIs(t, result.err, syscall.ENOENT)
 	require.False(t, result.mayHaveRun)
 }

@@ -47,9 +47,13 @@ func (d *Driver) Prepare(context.Context, driver.Task) error { return nil }
 
 // Start implements driver.Driver.
 func (d *Driver) Start(task driver.Task) driver.Status {
+	mayStart := task.MayStart()
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	record, found := d.records[task.ID]
+	if !found && !mayStart {
+		return driver.Status{TaskID: task.ID}
+	}
 	if !found {
 		record = driver.NewRecord(task.Identity, driver.Status{TaskID: task.ID, Started: true, Healthy: true}, task.Spec)
 		record.GPUMask = task.GPUMask

@@ -197,7 +197,7 @@ func (d *Driver) Start(request driver.Task) driver.Status {
 		}
 		err = d.ledger.writeQueue(true)
 	})
-	if d.startHold.IsActive() {
+	if d.startHold.IsActive() || !request.MayStart() {
 		// The managers may have moved the task meanwhile, so the agent must check its assignment again.
 		d.mutex.Lock()
 		delete(d.tasks, t.ID)
