@@ -635,10 +635,14 @@ type Query struct {
 	// From feature level 4.
 	RemovedServiceId uint64 `protobuf:"varint,80,opt,name=removed_service_id,json=removedServiceId,proto3" json:"removed_service_id,omitempty"`
 	// The name of a volume. A name that no volume has gives NOT_FOUND. From feature level 5, like only_lost.
-	Volume        string `protobuf:"bytes,100,opt,name=volume,proto3" json:"volume,omitempty"`
-	OnlyLost      bool   `protobuf:"varint,101,opt,name=only_lost,json=onlyLost,proto3" json:"only_lost,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Volume   string `protobuf:"bytes,100,opt,name=volume,proto3" json:"volume,omitempty"`
+	OnlyLost bool   `protobuf:"varint,101,opt,name=only_lost,json=onlyLost,proto3" json:"only_lost,omitempty"`
+	// For the services and the workers: omits the settled ones after this many. A service is settled if it has all its replicas,
+	// no unfinished rollout and no schedule, and a worker if it is up and has no fault. The first page of workers then also has
+	// QueryResult.regions. From feature level 5; an earlier level omits nothing.
+	MaxSettledCount *uint32 `protobuf:"varint,102,opt,name=max_settled_count,json=maxSettledCount,proto3,oneof" json:"max_settled_count,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Query) Reset() {
@@ -867,6 +871,13 @@ func (x *Query) GetOnlyLost() bool {
 	return false
 }
 
+func (x *Query) GetMaxSettledCount() uint32 {
+	if x != nil && x.MaxSettledCount != nil {
+		return *x.MaxSettledCount
+	}
+	return 0
+}
+
 // QueryResult is one page of a result. It depends only on the state, the query and the reader's rights,
 // and holds nothing that changes with every block, except in cluster.
 type QueryResult struct {
@@ -891,6 +902,7 @@ type QueryResult struct {
 	Volumes         []*VolumeInfo         `protobuf:"bytes,100,rep,name=volumes,proto3" json:"volumes,omitempty"`
 	VolumeInstances []*VolumeInstanceInfo `protobuf:"bytes,101,rep,name=volume_instances,json=volumeInstances,proto3" json:"volume_instances,omitempty"`
 	Tombstones      []*Tombstone          `protobuf:"bytes,160,rep,name=tombstones,proto3" json:"tombstones,omitempty"`
+	Regions         []*RegionInfo         `protobuf:"bytes,102,rep,name=regions,proto3" json:"regions,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -1058,6 +1070,114 @@ func (x *QueryResult) GetTombstones() []*Tombstone {
 	return nil
 }
 
+func (x *QueryResult) GetRegions() []*RegionInfo {
+	if x != nil {
+		return x.Regions
+	}
+	return nil
+}
+
+// RegionInfo has the sums over all workers of a region. From feature level 5.
+type RegionInfo struct {
+	state             protoimpl.MessageState `protogen:"open.v1"`
+	Name              string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	WorkerCount       uint64                 `protobuf:"varint,2,opt,name=worker_count,json=workerCount,proto3" json:"worker_count,omitempty"`
+	DownCount         uint64                 `protobuf:"varint,3,opt,name=down_count,json=downCount,proto3" json:"down_count,omitempty"`
+	TaskCount         uint64                 `protobuf:"varint,4,opt,name=task_count,json=taskCount,proto3" json:"task_count,omitempty"`
+	CpuMillis         uint64                 `protobuf:"varint,5,opt,name=cpu_millis,json=cpuMillis,proto3" json:"cpu_millis,omitempty"`
+	ReservedCpuMillis uint64                 `protobuf:"varint,6,opt,name=reserved_cpu_millis,json=reservedCpuMillis,proto3" json:"reserved_cpu_millis,omitempty"`
+	MemoryMib         uint64                 `protobuf:"varint,7,opt,name=memory_mib,json=memoryMib,proto3" json:"memory_mib,omitempty"`
+	ReservedMemoryMib uint64                 `protobuf:"varint,8,opt,name=reserved_memory_mib,json=reservedMemoryMib,proto3" json:"reserved_memory_mib,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
+func (x *RegionInfo) Reset() {
+	*x = RegionInfo{}
+	mi := &file_api_query_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RegionInfo) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RegionInfo) ProtoMessage() {}
+
+func (x *RegionInfo) ProtoReflect() protoreflect.Message {
+	mi := &file_api_query_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RegionInfo.ProtoReflect.Descriptor instead.
+func (*RegionInfo) Descriptor() ([]byte, []int) {
+	return file_api_query_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *RegionInfo) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *RegionInfo) GetWorkerCount() uint64 {
+	if x != nil {
+		return x.WorkerCount
+	}
+	return 0
+}
+
+func (x *RegionInfo) GetDownCount() uint64 {
+	if x != nil {
+		return x.DownCount
+	}
+	return 0
+}
+
+func (x *RegionInfo) GetTaskCount() uint64 {
+	if x != nil {
+		return x.TaskCount
+	}
+	return 0
+}
+
+func (x *RegionInfo) GetCpuMillis() uint64 {
+	if x != nil {
+		return x.CpuMillis
+	}
+	return 0
+}
+
+func (x *RegionInfo) GetReservedCpuMillis() uint64 {
+	if x != nil {
+		return x.ReservedCpuMillis
+	}
+	return 0
+}
+
+func (x *RegionInfo) GetMemoryMib() uint64 {
+	if x != nil {
+		return x.MemoryMib
+	}
+	return 0
+}
+
+func (x *RegionInfo) GetReservedMemoryMib() uint64 {
+	if x != nil {
+		return x.ReservedMemoryMib
+	}
+	return 0
+}
+
 // ClusterInfo summarizes the cluster.
 type ClusterInfo struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
@@ -1089,7 +1209,7 @@ type ClusterInfo struct {
 
 func (x *ClusterInfo) Reset() {
 	*x = ClusterInfo{}
-	mi := &file_api_query_proto_msgTypes[2]
+	mi := &file_api_query_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1101,7 +1221,7 @@ func (x *ClusterInfo) String() string {
 func (*ClusterInfo) ProtoMessage() {}
 
 func (x *ClusterInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_api_query_proto_msgTypes[2]
+	mi := &file_api_query_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1114,7 +1234,7 @@ func (x *ClusterInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterInfo.ProtoReflect.Descriptor instead.
 func (*ClusterInfo) Descriptor() ([]byte, []int) {
-	return file_api_query_proto_rawDescGZIP(), []int{2}
+	return file_api_query_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *ClusterInfo) GetManagers() *ManagerSet {
@@ -1226,7 +1346,7 @@ type OrchestrationPause struct {
 
 func (x *OrchestrationPause) Reset() {
 	*x = OrchestrationPause{}
-	mi := &file_api_query_proto_msgTypes[3]
+	mi := &file_api_query_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1238,7 +1358,7 @@ func (x *OrchestrationPause) String() string {
 func (*OrchestrationPause) ProtoMessage() {}
 
 func (x *OrchestrationPause) ProtoReflect() protoreflect.Message {
-	mi := &file_api_query_proto_msgTypes[3]
+	mi := &file_api_query_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1251,7 +1371,7 @@ func (x *OrchestrationPause) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OrchestrationPause.ProtoReflect.Descriptor instead.
 func (*OrchestrationPause) Descriptor() ([]byte, []int) {
-	return file_api_query_proto_rawDescGZIP(), []int{3}
+	return file_api_query_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *OrchestrationPause) GetSigner() string {
@@ -1282,7 +1402,7 @@ type ReporterInfo struct {
 
 func (x *ReporterInfo) Reset() {
 	*x = ReporterInfo{}
-	mi := &file_api_query_proto_msgTypes[4]
+	mi := &file_api_query_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1294,7 +1414,7 @@ func (x *ReporterInfo) String() string {
 func (*ReporterInfo) ProtoMessage() {}
 
 func (x *ReporterInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_api_query_proto_msgTypes[4]
+	mi := &file_api_query_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1307,7 +1427,7 @@ func (x *ReporterInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReporterInfo.ProtoReflect.Descriptor instead.
 func (*ReporterInfo) Descriptor() ([]byte, []int) {
-	return file_api_query_proto_rawDescGZIP(), []int{4}
+	return file_api_query_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ReporterInfo) GetReportedAtMs() int64 {
@@ -1373,7 +1493,7 @@ type FleetSummary struct {
 
 func (x *FleetSummary) Reset() {
 	*x = FleetSummary{}
-	mi := &file_api_query_proto_msgTypes[5]
+	mi := &file_api_query_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1385,7 +1505,7 @@ func (x *FleetSummary) String() string {
 func (*FleetSummary) ProtoMessage() {}
 
 func (x *FleetSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_api_query_proto_msgTypes[5]
+	mi := &file_api_query_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1398,7 +1518,7 @@ func (x *FleetSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FleetSummary.ProtoReflect.Descriptor instead.
 func (*FleetSummary) Descriptor() ([]byte, []int) {
-	return file_api_query_proto_rawDescGZIP(), []int{5}
+	return file_api_query_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *FleetSummary) GetServices() uint64 {
@@ -1540,7 +1660,7 @@ type Replacement struct {
 
 func (x *Replacement) Reset() {
 	*x = Replacement{}
-	mi := &file_api_query_proto_msgTypes[6]
+	mi := &file_api_query_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1552,7 +1672,7 @@ func (x *Replacement) String() string {
 func (*Replacement) ProtoMessage() {}
 
 func (x *Replacement) ProtoReflect() protoreflect.Message {
-	mi := &file_api_query_proto_msgTypes[6]
+	mi := &file_api_query_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1565,7 +1685,7 @@ func (x *Replacement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Replacement.ProtoReflect.Descriptor instead.
 func (*Replacement) Descriptor() ([]byte, []int) {
-	return file_api_query_proto_rawDescGZIP(), []int{6}
+	return file_api_query_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Replacement) GetIndex() uint32 {
@@ -1643,7 +1763,7 @@ type ServiceInfo struct {
 
 func (x *ServiceInfo) Reset() {
 	*x = ServiceInfo{}
-	mi := &file_api_query_proto_msgTypes[7]
+	mi := &file_api_query_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1655,7 +1775,7 @@ func (x *ServiceInfo) String() string {
 func (*ServiceInfo) ProtoMessage() {}
 
 func (x *ServiceInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_api_query_proto_msgTypes[7]
+	mi := &file_api_query_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1668,7 +1788,7 @@ func (x *ServiceInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceInfo.ProtoReflect.Descriptor instead.
 func (*ServiceInfo) Descriptor() ([]byte, []int) {
-	return file_api_query_proto_rawDescGZIP(), []int{7}
+	return file_api_query_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ServiceInfo) GetSpec() *ServiceSpec {
@@ -1871,7 +1991,7 @@ type Revision struct {
 
 func (x *Revision) Reset() {
 	*x = Revision{}
-	mi := &file_api_query_proto_msgTypes[8]
+	mi := &file_api_query_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1883,7 +2003,7 @@ func (x *Revision) String() string {
 func (*Revision) ProtoMessage() {}
 
 func (x *Revision) ProtoReflect() protoreflect.Message {
-	mi := &file_api_query_proto_msgTypes[8]
+	mi := &file_api_query_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1896,7 +2016,7 @@ func (x *Revision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Revision.ProtoReflect.Descriptor instead.
 func (*Revision) Descriptor() ([]byte, []int) {
-	return file_api_query_proto_rawDescGZIP(), []int{8}
+	return file_api_query_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Revision) GetRevision() uint64 {
@@ -1956,7 +2076,7 @@ type Cause struct {
 
 func (x *Cause) Reset() {
 	*x = Cause{}
-	mi := &file_api_query_proto_msgTypes[9]
+	mi := &file_api_query_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1968,7 +2088,7 @@ func (x *Cause) String() string {
 func (*Cause) ProtoMessage() {}
 
 func (x *Cause) ProtoReflect() protoreflect.Message {
-	mi := &file_api_query_proto_msgTypes[9]
+	mi := &file_api_query_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1981,7 +2101,7 @@ func (x *Cause) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cause.ProtoReflect.Descriptor instead.
 func (*Cause) Descriptor() ([]byte, []int) {
-	return file_api_query_proto_rawDescGZIP(), []int{9}
+	return file_api_query_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Cause) GetKind() CauseKind {
@@ -2043,7 +2163,7 @@ type TaskInfo struct {
 
 func (x *TaskInfo) Reset() {
 	*x = TaskInfo{}
-	mi := &file_api_query_proto_msgTypes[10]
+	mi := &file_api_query_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2055,7 +2175,7 @@ func (x *TaskInfo) String() string {
 func (*TaskInfo) ProtoMessage() {}
 
 func (x *TaskInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_api_query_proto_msgTypes[10]
+	mi := &file_api_query_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2068,7 +2188,7 @@ func (x *TaskInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TaskInfo.ProtoReflect.Descriptor instead.
 func (*TaskInfo) Descriptor() ([]byte, []int) {
-	return file_api_query_proto_rawDescGZIP(), []int{10}
+	return file_api_query_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *TaskInfo) GetId() uint64 {
@@ -2207,7 +2327,7 @@ type TaskEvent struct {
 
 func (x *TaskEvent) Reset() {
 	*x = TaskEvent{}
-	mi := &file_api_query_proto_msgTypes[11]
+	mi := &file_api_query_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2219,7 +2339,7 @@ func (x *TaskEvent) String() string {
 func (*TaskEvent) ProtoMessage() {}
 
 func (x *TaskEvent) ProtoReflect() protoreflect.Message {
-	mi := &file_api_query_proto_msgTypes[11]
+	mi := &file_api_query_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2232,7 +2352,7 @@ func (x *TaskEvent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TaskEvent.ProtoReflect.Descriptor instead.
 func (*TaskEvent) Descriptor() ([]byte, []int) {
-	return file_api_query_proto_rawDescGZIP(), []int{11}
+	return file_api_query_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *TaskEvent) GetId() uint64 {
@@ -2332,7 +2452,7 @@ type TaskHistoryPosition struct {
 
 func (x *TaskHistoryPosition) Reset() {
 	*x = TaskHistoryPosition{}
-	mi := &file_api_query_proto_msgTypes[12]
+	mi := &file_api_query_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2344,7 +2464,7 @@ func (x *TaskHistoryPosition) String() string {
 func (*TaskHistoryPosition) ProtoMessage() {}
 
 func (x *TaskHistoryPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_api_query_proto_msgTypes[12]
+	mi := &file_api_query_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2357,7 +2477,7 @@ func (x *TaskHistoryPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TaskHistoryPosition.ProtoReflect.Descriptor instead.
 func (*TaskHistoryPosition) Descriptor() ([]byte, []int) {
-	return file_api_query_proto_rawDescGZIP(), []int{12}
+	return file_api_query_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *TaskHistoryPosition) GetBeforeEvent() uint64 {
@@ -2396,7 +2516,7 @@ type TaskEnd struct {
 
 func (x *TaskEnd) Reset() {
 	*x = TaskEnd{}
-	mi := &file_api_query_proto_msgTypes[13]
+	mi := &file_api_query_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2408,7 +2528,7 @@ func (x *TaskEnd) String() string {
 func (*TaskEnd) ProtoMessage() {}
 
 func (x *TaskEnd) ProtoReflect() protoreflect.Message {
-	mi := &file_api_query_proto_msgTypes[13]
+	mi := &file_api_query_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2421,7 +2541,7 @@ func (x *TaskEnd) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TaskEnd.ProtoReflect.Descriptor instead.
 func (*TaskEnd) Descriptor() ([]byte, []int) {
-	return file_api_query_proto_rawDescGZIP(), []int{13}
+	return file_api_query_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *TaskEnd) GetReason() EndReason {
@@ -2489,7 +2609,7 @@ type WorkerInfo struct {
 
 func (x *WorkerInfo) Reset() {
 	*x = WorkerInfo{}
-	mi := &file_api_query_proto_msgTypes[14]
+	mi := &file_api_query_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2501,7 +2621,7 @@ func (x *WorkerInfo) String() string {
 func (*WorkerInfo) ProtoMessage() {}
 
 func (x *WorkerInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_api_query_proto_msgTypes[14]
+	mi := &file_api_query_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2514,7 +2634,7 @@ func (x *WorkerInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WorkerInfo.ProtoReflect.Descriptor instead.
 func (*WorkerInfo) Descriptor() ([]byte, []int) {
-	return file_api_query_proto_rawDescGZIP(), []int{14}
+	return file_api_query_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *WorkerInfo) GetSpec() *WorkerSpec {
@@ -2658,7 +2778,7 @@ type SecretInfo struct {
 
 func (x *SecretInfo) Reset() {
 	*x = SecretInfo{}
-	mi := &file_api_query_proto_msgTypes[15]
+	mi := &file_api_query_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2670,7 +2790,7 @@ func (x *SecretInfo) String() string {
 func (*SecretInfo) ProtoMessage() {}
 
 func (x *SecretInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_api_query_proto_msgTypes[15]
+	mi := &file_api_query_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2683,7 +2803,7 @@ func (x *SecretInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SecretInfo.ProtoReflect.Descriptor instead.
 func (*SecretInfo) Descriptor() ([]byte, []int) {
-	return file_api_query_proto_rawDescGZIP(), []int{15}
+	return file_api_query_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *SecretInfo) GetName() string {
@@ -2739,7 +2859,7 @@ type SecretVersionInfo struct {
 
 func (x *SecretVersionInfo) Reset() {
 	*x = SecretVersionInfo{}
-	mi := &file_api_query_proto_msgTypes[16]
+	mi := &file_api_query_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2751,7 +2871,7 @@ func (x *SecretVersionInfo) String() string {
 func (*SecretVersionInfo) ProtoMessage() {}
 
 func (x *SecretVersionInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_api_query_proto_msgTypes[16]
+	mi := &file_api_query_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2764,7 +2884,7 @@ func (x *SecretVersionInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SecretVersionInfo.ProtoReflect.Descriptor instead.
 func (*SecretVersionInfo) Descriptor() ([]byte, []int) {
-	return file_api_query_proto_rawDescGZIP(), []int{16}
+	return file_api_query_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *SecretVersionInfo) GetVersion() uint64 {
@@ -2841,7 +2961,7 @@ type Tombstone struct {
 
 func (x *Tombstone) Reset() {
 	*x = Tombstone{}
-	mi := &file_api_query_proto_msgTypes[17]
+	mi := &file_api_query_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2853,7 +2973,7 @@ func (x *Tombstone) String() string {
 func (*Tombstone) ProtoMessage() {}
 
 func (x *Tombstone) ProtoReflect() protoreflect.Message {
-	mi := &file_api_query_proto_msgTypes[17]
+	mi := &file_api_query_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2866,7 +2986,7 @@ func (x *Tombstone) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tombstone.ProtoReflect.Descriptor instead.
 func (*Tombstone) Descriptor() ([]byte, []int) {
-	return file_api_query_proto_rawDescGZIP(), []int{17}
+	return file_api_query_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Tombstone) GetName() string {
@@ -2968,7 +3088,7 @@ type Event struct {
 
 func (x *Event) Reset() {
 	*x = Event{}
-	mi := &file_api_query_proto_msgTypes[18]
+	mi := &file_api_query_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2980,7 +3100,7 @@ func (x *Event) String() string {
 func (*Event) ProtoMessage() {}
 
 func (x *Event) ProtoReflect() protoreflect.Message {
-	mi := &file_api_query_proto_msgTypes[18]
+	mi := &file_api_query_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2993,7 +3113,7 @@ func (x *Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Event.ProtoReflect.Descriptor instead.
 func (*Event) Descriptor() ([]byte, []int) {
-	return file_api_query_proto_rawDescGZIP(), []int{18}
+	return file_api_query_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Event) GetNumber() uint64 {
@@ -3106,7 +3226,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_api_query_proto_msgTypes[19]
+	mi := &file_api_query_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3118,7 +3238,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_api_query_proto_msgTypes[19]
+	mi := &file_api_query_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3131,7 +3251,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_api_query_proto_rawDescGZIP(), []int{19}
+	return file_api_query_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Change) GetField() string {
@@ -3169,7 +3289,7 @@ type StreamPosition struct {
 
 func (x *StreamPosition) Reset() {
 	*x = StreamPosition{}
-	mi := &file_api_query_proto_msgTypes[20]
+	mi := &file_api_query_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3181,7 +3301,7 @@ func (x *StreamPosition) String() string {
 func (*StreamPosition) ProtoMessage() {}
 
 func (x *StreamPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_api_query_proto_msgTypes[20]
+	mi := &file_api_query_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3194,7 +3314,7 @@ func (x *StreamPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamPosition.ProtoReflect.Descriptor instead.
 func (*StreamPosition) Descriptor() ([]byte, []int) {
-	return file_api_query_proto_rawDescGZIP(), []int{20}
+	return file_api_query_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *StreamPosition) GetSequence() uint64 {
@@ -3239,7 +3359,7 @@ type StreamInfo struct {
 
 func (x *StreamInfo) Reset() {
 	*x = StreamInfo{}
-	mi := &file_api_query_proto_msgTypes[21]
+	mi := &file_api_query_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3251,7 +3371,7 @@ func (x *StreamInfo) String() string {
 func (*StreamInfo) ProtoMessage() {}
 
 func (x *StreamInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_api_query_proto_msgTypes[21]
+	mi := &file_api_query_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3264,7 +3384,7 @@ func (x *StreamInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamInfo.ProtoReflect.Descriptor instead.
 func (*StreamInfo) Descriptor() ([]byte, []int) {
-	return file_api_query_proto_rawDescGZIP(), []int{21}
+	return file_api_query_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *StreamInfo) GetStream() EventStream {
@@ -3308,7 +3428,7 @@ type EventHistory struct {
 
 func (x *EventHistory) Reset() {
 	*x = EventHistory{}
-	mi := &file_api_query_proto_msgTypes[22]
+	mi := &file_api_query_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3320,7 +3440,7 @@ func (x *EventHistory) String() string {
 func (*EventHistory) ProtoMessage() {}
 
 func (x *EventHistory) ProtoReflect() protoreflect.Message {
-	mi := &file_api_query_proto_msgTypes[22]
+	mi := &file_api_query_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3333,7 +3453,7 @@ func (x *EventHistory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EventHistory.ProtoReflect.Descriptor instead.
 func (*EventHistory) Descriptor() ([]byte, []int) {
-	return file_api_query_proto_rawDescGZIP(), []int{22}
+	return file_api_query_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *EventHistory) GetStreams() []*StreamInfo {
@@ -3376,7 +3496,7 @@ type Endpoint struct {
 
 func (x *Endpoint) Reset() {
 	*x = Endpoint{}
-	mi := &file_api_query_proto_msgTypes[23]
+	mi := &file_api_query_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3388,7 +3508,7 @@ func (x *Endpoint) String() string {
 func (*Endpoint) ProtoMessage() {}
 
 func (x *Endpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_api_query_proto_msgTypes[23]
+	mi := &file_api_query_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3401,7 +3521,7 @@ func (x *Endpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Endpoint.ProtoReflect.Descriptor instead.
 func (*Endpoint) Descriptor() ([]byte, []int) {
-	return file_api_query_proto_rawDescGZIP(), []int{23}
+	return file_api_query_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Endpoint) GetService() string {
@@ -3465,7 +3585,7 @@ var File_api_query_proto protoreflect.FileDescriptor
 const file_api_query_proto_rawDesc = "" +
 	"\n" +
 	"\x0fapi/query.proto\x12\n" +
-	"quorate.v1\x1a\x15api/certificate.proto\x1a\x11api/command.proto\x1a\rapi/job.proto\x1a\x11api/network.proto\x1a\x0eapi/spec.proto\x1a\x10api/volume.proto\"\xfb\x06\n" +
+	"quorate.v1\x1a\x15api/certificate.proto\x1a\x11api/command.proto\x1a\rapi/job.proto\x1a\x11api/network.proto\x1a\x0eapi/spec.proto\x1a\x10api/volume.proto\"\xc2\a\n" +
 	"\x05Query\x12)\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x15.quorate.v1.QueryKindR\x04kind\x12\x18\n" +
 	"\aservice\x18\x02 \x01(\tR\aservice\x12\x16\n" +
@@ -3500,7 +3620,9 @@ const file_api_query_proto_rawDesc = "" +
 	"\x04slot\x18) \x01(\rR\x04slot\x12,\n" +
 	"\x12removed_service_id\x18P \x01(\x04R\x10removedServiceId\x12\x16\n" +
 	"\x06volume\x18d \x01(\tR\x06volume\x12\x1b\n" +
-	"\tonly_lost\x18e \x01(\bR\bonlyLost\"\xcc\a\n" +
+	"\tonly_lost\x18e \x01(\bR\bonlyLost\x12/\n" +
+	"\x11max_settled_count\x18f \x01(\rH\x00R\x0fmaxSettledCount\x88\x01\x01B\x14\n" +
+	"\x12_max_settled_count\"\xfe\a\n" +
 	"\vQueryResult\x12*\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x16.quorate.v1.ResultCodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12&\n" +
@@ -3524,7 +3646,22 @@ const file_api_query_proto_rawDesc = "" +
 	"\x10volume_instances\x18e \x03(\v2\x1e.quorate.v1.VolumeInstanceInfoR\x0fvolumeInstances\x126\n" +
 	"\n" +
 	"tombstones\x18\xa0\x01 \x03(\v2\x15.quorate.v1.TombstoneR\n" +
-	"tombstones\"\xaf\x05\n" +
+	"tombstones\x120\n" +
+	"\aregions\x18f \x03(\v2\x16.quorate.v1.RegionInfoR\aregions\"\x9f\x02\n" +
+	"\n" +
+	"RegionInfo\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12!\n" +
+	"\fworker_count\x18\x02 \x01(\x04R\vworkerCount\x12\x1d\n" +
+	"\n" +
+	"down_count\x18\x03 \x01(\x04R\tdownCount\x12\x1d\n" +
+	"\n" +
+	"task_count\x18\x04 \x01(\x04R\ttaskCount\x12\x1d\n" +
+	"\n" +
+	"cpu_millis\x18\x05 \x01(\x04R\tcpuMillis\x12.\n" +
+	"\x13reserved_cpu_millis\x18\x06 \x01(\x04R\x11reservedCpuMillis\x12\x1d\n" +
+	"\n" +
+	"memory_mib\x18\a \x01(\x04R\tmemoryMib\x12.\n" +
+	"\x13reserved_memory_mib\x18\b \x01(\x04R\x11reservedMemoryMib\"\xaf\x05\n" +
 	"\vClusterInfo\x122\n" +
 	"\bmanagers\x18\x01 \x01(\v2\x16.quorate.v1.ManagerSetR\bmanagers\x12\x17\n" +
 	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\x12!\n" +
@@ -3859,7 +3996,7 @@ func file_api_query_proto_rawDescGZIP() []byte {
 }
 
 var file_api_query_proto_enumTypes = make([]protoimpl.EnumInfo, 7)
-var file_api_query_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_api_query_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_api_query_proto_goTypes = []any{
 	(QueryKind)(0),              // 0: quorate.v1.QueryKind
 	(RolloutState)(0),           // 1: quorate.v1.RolloutState
@@ -3870,120 +4007,122 @@ var file_api_query_proto_goTypes = []any{
 	(EventStream)(0),            // 6: quorate.v1.EventStream
 	(*Query)(nil),               // 7: quorate.v1.Query
 	(*QueryResult)(nil),         // 8: quorate.v1.QueryResult
-	(*ClusterInfo)(nil),         // 9: quorate.v1.ClusterInfo
-	(*OrchestrationPause)(nil),  // 10: quorate.v1.OrchestrationPause
-	(*ReporterInfo)(nil),        // 11: quorate.v1.ReporterInfo
-	(*FleetSummary)(nil),        // 12: quorate.v1.FleetSummary
-	(*Replacement)(nil),         // 13: quorate.v1.Replacement
-	(*ServiceInfo)(nil),         // 14: quorate.v1.ServiceInfo
-	(*Revision)(nil),            // 15: quorate.v1.Revision
-	(*Cause)(nil),               // 16: quorate.v1.Cause
-	(*TaskInfo)(nil),            // 17: quorate.v1.TaskInfo
-	(*TaskEvent)(nil),           // 18: quorate.v1.TaskEvent
-	(*TaskHistoryPosition)(nil), // 19: quorate.v1.TaskHistoryPosition
-	(*TaskEnd)(nil),             // 20: quorate.v1.TaskEnd
-	(*WorkerInfo)(nil),          // 21: quorate.v1.WorkerInfo
-	(*SecretInfo)(nil),          // 22: quorate.v1.SecretInfo
-	(*SecretVersionInfo)(nil),   // 23: quorate.v1.SecretVersionInfo
-	(*Tombstone)(nil),           // 24: quorate.v1.Tombstone
-	(*Event)(nil),               // 25: quorate.v1.Event
-	(*Change)(nil),              // 26: quorate.v1.Change
-	(*StreamPosition)(nil),      // 27: quorate.v1.StreamPosition
-	(*StreamInfo)(nil),          // 28: quorate.v1.StreamInfo
-	(*EventHistory)(nil),        // 29: quorate.v1.EventHistory
-	(*Endpoint)(nil),            // 30: quorate.v1.Endpoint
-	(ResultCode)(0),             // 31: quorate.v1.ResultCode
-	(*Operator)(nil),            // 32: quorate.v1.Operator
-	(*JoinToken)(nil),           // 33: quorate.v1.JoinToken
-	(*Result)(nil),              // 34: quorate.v1.Result
-	(*Grant)(nil),               // 35: quorate.v1.Grant
-	(*Proposal)(nil),            // 36: quorate.v1.Proposal
-	(*VolumeInfo)(nil),          // 37: quorate.v1.VolumeInfo
-	(*VolumeInstanceInfo)(nil),  // 38: quorate.v1.VolumeInstanceInfo
-	(*ManagerSet)(nil),          // 39: quorate.v1.ManagerSet
-	(*NetworkSettings)(nil),     // 40: quorate.v1.NetworkSettings
-	(*VolumeClusterInfo)(nil),   // 41: quorate.v1.VolumeClusterInfo
-	(*Manager)(nil),             // 42: quorate.v1.Manager
-	(*ServiceSpec)(nil),         // 43: quorate.v1.ServiceSpec
-	(*JobStatus)(nil),           // 44: quorate.v1.JobStatus
-	(Runtime)(0),                // 45: quorate.v1.Runtime
-	(*WorkerSpec)(nil),          // 46: quorate.v1.WorkerSpec
-	(Availability)(0),           // 47: quorate.v1.Availability
-	(*WorkerTunnel)(nil),        // 48: quorate.v1.WorkerTunnel
-	(*WorkerProblem)(nil),       // 49: quorate.v1.WorkerProblem
-	(*VolumeStoreStatus)(nil),   // 50: quorate.v1.VolumeStoreStatus
-	(*Label)(nil),               // 51: quorate.v1.Label
-	(*Port)(nil),                // 52: quorate.v1.Port
+	(*RegionInfo)(nil),          // 9: quorate.v1.RegionInfo
+	(*ClusterInfo)(nil),         // 10: quorate.v1.ClusterInfo
+	(*OrchestrationPause)(nil),  // 11: quorate.v1.OrchestrationPause
+	(*ReporterInfo)(nil),        // 12: quorate.v1.ReporterInfo
+	(*FleetSummary)(nil),        // 13: quorate.v1.FleetSummary
+	(*Replacement)(nil),         // 14: quorate.v1.Replacement
+	(*ServiceInfo)(nil),         // 15: quorate.v1.ServiceInfo
+	(*Revision)(nil),            // 16: quorate.v1.Revision
+	(*Cause)(nil),               // 17: quorate.v1.Cause
+	(*TaskInfo)(nil),            // 18: quorate.v1.TaskInfo
+	(*TaskEvent)(nil),           // 19: quorate.v1.TaskEvent
+	(*TaskHistoryPosition)(nil), // 20: quorate.v1.TaskHistoryPosition
+	(*TaskEnd)(nil),             // 21: quorate.v1.TaskEnd
+	(*WorkerInfo)(nil),          // 22: quorate.v1.WorkerInfo
+	(*SecretInfo)(nil),          // 23: quorate.v1.SecretInfo
+	(*SecretVersionInfo)(nil),   // 24: quorate.v1.SecretVersionInfo
+	(*Tombstone)(nil),           // 25: quorate.v1.Tombstone
+	(*Event)(nil),               // 26: quorate.v1.Event
+	(*Change)(nil),              // 27: quorate.v1.Change
+	(*StreamPosition)(nil),      // 28: quorate.v1.StreamPosition
+	(*StreamInfo)(nil),          // 29: quorate.v1.StreamInfo
+	(*EventHistory)(nil),        // 30: quorate.v1.EventHistory
+	(*Endpoint)(nil),            // 31: quorate.v1.Endpoint
+	(ResultCode)(0),             // 32: quorate.v1.ResultCode
+	(*Operator)(nil),            // 33: quorate.v1.Operator
+	(*JoinToken)(nil),           // 34: quorate.v1.JoinToken
+	(*Result)(nil),              // 35: quorate.v1.Result
+	(*Grant)(nil),               // 36: quorate.v1.Grant
+	(*Proposal)(nil),            // 37: quorate.v1.Proposal
+	(*VolumeInfo)(nil),          // 38: quorate.v1.VolumeInfo
+	(*VolumeInstanceInfo)(nil),  // 39: quorate.v1.VolumeInstanceInfo
+	(*ManagerSet)(nil),          // 40: quorate.v1.ManagerSet
+	(*NetworkSettings)(nil),     // 41: quorate.v1.NetworkSettings
+	(*VolumeClusterInfo)(nil),   // 42: quorate.v1.VolumeClusterInfo
+	(*Manager)(nil),             // 43: quorate.v1.Manager
+	(*ServiceSpec)(nil),         // 44: quorate.v1.ServiceSpec
+	(*JobStatus)(nil),           // 45: quorate.v1.JobStatus
+	(Runtime)(0),                // 46: quorate.v1.Runtime
+	(*WorkerSpec)(nil),          // 47: quorate.v1.WorkerSpec
+	(Availability)(0),           // 48: quorate.v1.Availability
+	(*WorkerTunnel)(nil),        // 49: quorate.v1.WorkerTunnel
+	(*WorkerProblem)(nil),       // 50: quorate.v1.WorkerProblem
+	(*VolumeStoreStatus)(nil),   // 51: quorate.v1.VolumeStoreStatus
+	(*Label)(nil),               // 52: quorate.v1.Label
+	(*Port)(nil),                // 53: quorate.v1.Port
 }
 var file_api_query_proto_depIdxs = []int32{
 	0,  // 0: quorate.v1.Query.kind:type_name -> quorate.v1.QueryKind
 	6,  // 1: quorate.v1.Query.stream:type_name -> quorate.v1.EventStream
-	31, // 2: quorate.v1.QueryResult.code:type_name -> quorate.v1.ResultCode
-	9,  // 3: quorate.v1.QueryResult.cluster:type_name -> quorate.v1.ClusterInfo
-	14, // 4: quorate.v1.QueryResult.services:type_name -> quorate.v1.ServiceInfo
-	17, // 5: quorate.v1.QueryResult.tasks:type_name -> quorate.v1.TaskInfo
-	21, // 6: quorate.v1.QueryResult.workers:type_name -> quorate.v1.WorkerInfo
-	32, // 7: quorate.v1.QueryResult.operators:type_name -> quorate.v1.Operator
-	33, // 8: quorate.v1.QueryResult.join_tokens:type_name -> quorate.v1.JoinToken
-	22, // 9: quorate.v1.QueryResult.secrets:type_name -> quorate.v1.SecretInfo
-	25, // 10: quorate.v1.QueryResult.events:type_name -> quorate.v1.Event
-	29, // 11: quorate.v1.QueryResult.event_history:type_name -> quorate.v1.EventHistory
-	34, // 12: quorate.v1.QueryResult.command_result:type_name -> quorate.v1.Result
-	30, // 13: quorate.v1.QueryResult.endpoints:type_name -> quorate.v1.Endpoint
-	35, // 14: quorate.v1.QueryResult.grants:type_name -> quorate.v1.Grant
-	36, // 15: quorate.v1.QueryResult.proposals:type_name -> quorate.v1.Proposal
-	37, // 16: quorate.v1.QueryResult.volumes:type_name -> quorate.v1.VolumeInfo
-	38, // 17: quorate.v1.QueryResult.volume_instances:type_name -> quorate.v1.VolumeInstanceInfo
-	24, // 18: quorate.v1.QueryResult.tombstones:type_name -> quorate.v1.Tombstone
-	39, // 19: quorate.v1.ClusterInfo.managers:type_name -> quorate.v1.ManagerSet
-	13, // 20: quorate.v1.ClusterInfo.replacement:type_name -> quorate.v1.Replacement
-	11, // 21: quorate.v1.ClusterInfo.reporters:type_name -> quorate.v1.ReporterInfo
-	12, // 22: quorate.v1.ClusterInfo.fleet:type_name -> quorate.v1.FleetSummary
-	32, // 23: quorate.v1.ClusterInfo.reader:type_name -> quorate.v1.Operator
-	40, // 24: quorate.v1.ClusterInfo.network:type_name -> quorate.v1.NetworkSettings
-	41, // 25: quorate.v1.ClusterInfo.volumes:type_name -> quorate.v1.VolumeClusterInfo
-	10, // 26: quorate.v1.ClusterInfo.orchestration_pause:type_name -> quorate.v1.OrchestrationPause
-	42, // 27: quorate.v1.Replacement.newcomer:type_name -> quorate.v1.Manager
-	39, // 28: quorate.v1.Replacement.staged_managers:type_name -> quorate.v1.ManagerSet
-	43, // 29: quorate.v1.ServiceInfo.spec:type_name -> quorate.v1.ServiceSpec
-	1,  // 30: quorate.v1.ServiceInfo.rollout_state:type_name -> quorate.v1.RolloutState
-	15, // 31: quorate.v1.ServiceInfo.revisions:type_name -> quorate.v1.Revision
-	44, // 32: quorate.v1.ServiceInfo.job_status:type_name -> quorate.v1.JobStatus
-	43, // 33: quorate.v1.Revision.spec:type_name -> quorate.v1.ServiceSpec
-	2,  // 34: quorate.v1.Revision.outcome:type_name -> quorate.v1.RevisionOutcome
-	4,  // 35: quorate.v1.Cause.kind:type_name -> quorate.v1.CauseKind
-	3,  // 36: quorate.v1.TaskInfo.state:type_name -> quorate.v1.TaskState
-	16, // 37: quorate.v1.TaskInfo.cause:type_name -> quorate.v1.Cause
-	45, // 38: quorate.v1.TaskInfo.runtime:type_name -> quorate.v1.Runtime
-	20, // 39: quorate.v1.TaskInfo.end:type_name -> quorate.v1.TaskEnd
-	5,  // 40: quorate.v1.TaskEvent.reason:type_name -> quorate.v1.EndReason
-	45, // 41: quorate.v1.TaskEvent.runtime:type_name -> quorate.v1.Runtime
-	4,  // 42: quorate.v1.TaskEvent.cause_kind:type_name -> quorate.v1.CauseKind
-	18, // 43: quorate.v1.TaskHistoryPosition.replacements:type_name -> quorate.v1.TaskEvent
-	5,  // 44: quorate.v1.TaskEnd.reason:type_name -> quorate.v1.EndReason
-	46, // 45: quorate.v1.WorkerInfo.spec:type_name -> quorate.v1.WorkerSpec
-	47, // 46: quorate.v1.WorkerInfo.availability:type_name -> quorate.v1.Availability
-	48, // 47: quorate.v1.WorkerInfo.tunnel:type_name -> quorate.v1.WorkerTunnel
-	49, // 48: quorate.v1.WorkerInfo.problem:type_name -> quorate.v1.WorkerProblem
-	50, // 49: quorate.v1.WorkerInfo.volume_store:type_name -> quorate.v1.VolumeStoreStatus
-	51, // 50: quorate.v1.SecretInfo.labels:type_name -> quorate.v1.Label
-	23, // 51: quorate.v1.SecretInfo.versions:type_name -> quorate.v1.SecretVersionInfo
-	43, // 52: quorate.v1.Tombstone.service:type_name -> quorate.v1.ServiceSpec
-	22, // 53: quorate.v1.Tombstone.secret:type_name -> quorate.v1.SecretInfo
-	31, // 54: quorate.v1.Event.code:type_name -> quorate.v1.ResultCode
-	6,  // 55: quorate.v1.Event.stream:type_name -> quorate.v1.EventStream
-	26, // 56: quorate.v1.Event.changes:type_name -> quorate.v1.Change
-	18, // 57: quorate.v1.Event.task:type_name -> quorate.v1.TaskEvent
-	6,  // 58: quorate.v1.StreamInfo.stream:type_name -> quorate.v1.EventStream
-	27, // 59: quorate.v1.StreamInfo.head:type_name -> quorate.v1.StreamPosition
-	27, // 60: quorate.v1.StreamInfo.expired:type_name -> quorate.v1.StreamPosition
-	28, // 61: quorate.v1.EventHistory.streams:type_name -> quorate.v1.StreamInfo
-	52, // 62: quorate.v1.Endpoint.ports:type_name -> quorate.v1.Port
-	63, // [63:63] is the sub-list for method output_type
-	63, // [63:63] is the sub-list for method input_type
-	63, // [63:63] is the sub-list for extension type_name
-	63, // [63:63] is the sub-list for extension extendee
-	0,  // [0:63] is the sub-list for field type_name
+	32, // 2: quorate.v1.QueryResult.code:type_name -> quorate.v1.ResultCode
+	10, // 3: quorate.v1.QueryResult.cluster:type_name -> quorate.v1.ClusterInfo
+	15, // 4: quorate.v1.QueryResult.services:type_name -> quorate.v1.ServiceInfo
+	18, // 5: quorate.v1.QueryResult.tasks:type_name -> quorate.v1.TaskInfo
+	22, // 6: quorate.v1.QueryResult.workers:type_name -> quorate.v1.WorkerInfo
+	33, // 7: quorate.v1.QueryResult.operators:type_name -> quorate.v1.Operator
+	34, // 8: quorate.v1.QueryResult.join_tokens:type_name -> quorate.v1.JoinToken
+	23, // 9: quorate.v1.QueryResult.secrets:type_name -> quorate.v1.SecretInfo
+	26, // 10: quorate.v1.QueryResult.events:type_name -> quorate.v1.Event
+	30, // 11: quorate.v1.QueryResult.event_history:type_name -> quorate.v1.EventHistory
+	35, // 12: quorate.v1.QueryResult.command_result:type_name -> quorate.v1.Result
+	31, // 13: quorate.v1.QueryResult.endpoints:type_name -> quorate.v1.Endpoint
+	36, // 14: quorate.v1.QueryResult.grants:type_name -> quorate.v1.Grant
+	37, // 15: quorate.v1.QueryResult.proposals:type_name -> quorate.v1.Proposal
+	38, // 16: quorate.v1.QueryResult.volumes:type_name -> quorate.v1.VolumeInfo
+	39, // 17: quorate.v1.QueryResult.volume_instances:type_name -> quorate.v1.VolumeInstanceInfo
+	25, // 18: quorate.v1.QueryResult.tombstones:type_name -> quorate.v1.Tombstone
+	9,  // 19: quorate.v1.QueryResult.regions:type_name -> quorate.v1.RegionInfo
+	40, // 20: quorate.v1.ClusterInfo.managers:type_name -> quorate.v1.ManagerSet
+	14, // 21: quorate.v1.ClusterInfo.replacement:type_name -> quorate.v1.Replacement
+	12, // 22: quorate.v1.ClusterInfo.reporters:type_name -> quorate.v1.ReporterInfo
+	13, // 23: quorate.v1.ClusterInfo.fleet:type_name -> quorate.v1.FleetSummary
+	33, // 24: quorate.v1.ClusterInfo.reader:type_name -> quorate.v1.Operator
+	41, // 25: quorate.v1.ClusterInfo.network:type_name -> quorate.v1.NetworkSettings
+	42, // 26: quorate.v1.ClusterInfo.volumes:type_name -> quorate.v1.VolumeClusterInfo
+	11, // 27: quorate.v1.ClusterInfo.orchestration_pause:type_name -> quorate.v1.OrchestrationPause
+	43, // 28: quorate.v1.Replacement.newcomer:type_name -> quorate.v1.Manager
+	40, // 29: quorate.v1.Replacement.staged_managers:type_name -> quorate.v1.ManagerSet
+	44, // 30: quorate.v1.ServiceInfo.spec:type_name -> quorate.v1.ServiceSpec
+	1,  // 31: quorate.v1.ServiceInfo.rollout_state:type_name -> quorate.v1.RolloutState
+	16, // 32: quorate.v1.ServiceInfo.revisions:type_name -> quorate.v1.Revision
+	45, // 33: quorate.v1.ServiceInfo.job_status:type_name -> quorate.v1.JobStatus
+	44, // 34: quorate.v1.Revision.spec:type_name -> quorate.v1.ServiceSpec
+	2,  // 35: quorate.v1.Revision.outcome:type_name -> quorate.v1.RevisionOutcome
+	4,  // 36: quorate.v1.Cause.kind:type_name -> quorate.v1.CauseKind
+	3,  // 37: quorate.v1.TaskInfo.state:type_name -> quorate.v1.TaskState
+	17, // 38: quorate.v1.TaskInfo.cause:type_name -> quorate.v1.Cause
+	46, // 39: quorate.v1.TaskInfo.runtime:type_name -> quorate.v1.Runtime
+	21, // 40: quorate.v1.TaskInfo.end:type_name -> quorate.v1.TaskEnd
+	5,  // 41: quorate.v1.TaskEvent.reason:type_name -> quorate.v1.EndReason
+	46, // 42: quorate.v1.TaskEvent.runtime:type_name -> quorate.v1.Runtime
+	4,  // 43: quorate.v1.TaskEvent.cause_kind:type_name -> quorate.v1.CauseKind
+	19, // 44: quorate.v1.TaskHistoryPosition.replacements:type_name -> quorate.v1.TaskEvent
+	5,  // 45: quorate.v1.TaskEnd.reason:type_name -> quorate.v1.EndReason
+	47, // 46: quorate.v1.WorkerInfo.spec:type_name -> quorate.v1.WorkerSpec
+	48, // 47: quorate.v1.WorkerInfo.availability:type_name -> quorate.v1.Availability
+	49, // 48: quorate.v1.WorkerInfo.tunnel:type_name -> quorate.v1.WorkerTunnel
+	50, // 49: quorate.v1.WorkerInfo.problem:type_name -> quorate.v1.WorkerProblem
+	51, // 50: quorate.v1.WorkerInfo.volume_store:type_name -> quorate.v1.VolumeStoreStatus
+	52, // 51: quorate.v1.SecretInfo.labels:type_name -> quorate.v1.Label
+	24, // 52: quorate.v1.SecretInfo.versions:type_name -> quorate.v1.SecretVersionInfo
+	44, // 53: quorate.v1.Tombstone.service:type_name -> quorate.v1.ServiceSpec
+	23, // 54: quorate.v1.Tombstone.secret:type_name -> quorate.v1.SecretInfo
+	32, // 55: quorate.v1.Event.code:type_name -> quorate.v1.ResultCode
+	6,  // 56: quorate.v1.Event.stream:type_name -> quorate.v1.EventStream
+	27, // 57: quorate.v1.Event.changes:type_name -> quorate.v1.Change
+	19, // 58: quorate.v1.Event.task:type_name -> quorate.v1.TaskEvent
+	6,  // 59: quorate.v1.StreamInfo.stream:type_name -> quorate.v1.EventStream
+	28, // 60: quorate.v1.StreamInfo.head:type_name -> quorate.v1.StreamPosition
+	28, // 61: quorate.v1.StreamInfo.expired:type_name -> quorate.v1.StreamPosition
+	29, // 62: quorate.v1.EventHistory.streams:type_name -> quorate.v1.StreamInfo
+	53, // 63: quorate.v1.Endpoint.ports:type_name -> quorate.v1.Port
+	64, // [64:64] is the sub-list for method output_type
+	64, // [64:64] is the sub-list for method input_type
+	64, // [64:64] is the sub-list for extension type_name
+	64, // [64:64] is the sub-list for extension extendee
+	0,  // [0:64] is the sub-list for field type_name
 }
 
 func init() { file_api_query_proto_init() }
@@ -3997,15 +4136,16 @@ func file_api_query_proto_init() {
 	file_api_network_proto_init()
 	file_api_spec_proto_init()
 	file_api_volume_proto_init()
-	file_api_query_proto_msgTypes[7].OneofWrappers = []any{}
-	file_api_query_proto_msgTypes[14].OneofWrappers = []any{}
+	file_api_query_proto_msgTypes[0].OneofWrappers = []any{}
+	file_api_query_proto_msgTypes[8].OneofWrappers = []any{}
+	file_api_query_proto_msgTypes[15].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_query_proto_rawDesc), len(file_api_query_proto_rawDesc)),
 			NumEnums:      7,
-			NumMessages:   24,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -31,6 +31,8 @@ const (
 	// listPageSize is the number of rows of a table that fills a view, and panelPageSize that of one beside others.
 	listPageSize  = 50
 	panelPageSize = 10
+	// maxOverviewServices is the number of settled services that the overview lists. The other views share its watch.
+	maxOverviewServices = 200
 	// maxPastTasks is the number of past tasks that are read of one service or worker.
 	maxPastTasks = 1000
 	// maxLogRows is the number of a task's newest lines on a page, and maxLogRowBytes the length at which one is cut.

@@ -2,8 +2,6 @@ package dashboard
 
 import (
 	"errors"
-	"fmt"
-	"slices"
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/client"
@@ -88,7 +86,7 @@ func (v *view) buildSections(current readings) map[string]any {
 	pageSize := listPageSize
 	if v.kind == "overview" {
 		pageSize = panelPageSize
-		addSection("regions", sourceWorkers, func(result *api.QueryResult) any { return describeRegions(result.Workers) })
+		addSection("regions", sourceWorkers, func(result *api.QueryResult) any { return describeRegions(result) })
 	}
 	if v.kind == "overview" || v.kind == "services" {
 		addSection("services", sourceServices, func(*api.QueryResult) any {
@@ -116,12 +114,8 @@ func (v *view) buildSections(current readings) map[string]any {
 		addSection("revisions", sourceService, func(result *api.QueryResult) any { return describeRevisions(result.Services[0]) })
 		v.addTaskSections(sections, current)
 	case "worker":
-		if index := slices.IndexFunc(workers, func(worker workerEntry) bool { return worker.name == v.name }); index >= 0 {
-			sections["worker"], sections["spec"] = describeWorker(workers[index]), flattenMessage(workers[index].item.Spec)
-		} else if current[sourceWorkers].result != nil {
-			absence := notice{fmt.Sprintf("worker %q does not exist", v.name)}
-			sections["worker"], sections["spec"] = absence, absence
-		}
+		addSection("worker", sourceWorker, func(result *api.QueryResult) any { return describeWorker(classifyWorkers(result.Workers)[0]) })
+		addSection("spec", sourceWorker, func(result *api.QueryResult) any { return flattenMessage(result.Workers[0].Spec) })
 		v.addTaskSections(sections, current)
 	}
 	return sections

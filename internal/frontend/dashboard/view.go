@@ -20,6 +20,7 @@ const (
 	sourceWorkers
 	sourceProposals
 	sourceService
+	sourceWorker
 	sourceTasks
 	sourcePastTasks
 	sourceEvents
@@ -71,11 +72,11 @@ func parseView(queryString string) (view, error) {
 		kind: parameters.Get("view"), name: parameters.Get("name"), search: parameters.Get("search"), taskID: parseNumber("task", 64),
 		page: int(parseNumber("page", 31)), pastPage: int(parseNumber("past_page", 31)), volumePage: int(parseNumber("volume_page", 31)),
 		schedulePage: int(parseNumber("schedule_page", 31)),
-		// Every view shows the warnings.
+		// Every view shows the warnings, which need no settled service or worker.
 		queries: map[source]*api.Query{
 			sourceCluster:   {Kind: api.QueryKind_QUERY_KIND_CLUSTER},
-			sourceServices:  {Kind: api.QueryKind_QUERY_KIND_SERVICES},
-			sourceWorkers:   {Kind: api.QueryKind_QUERY_KIND_WORKERS},
+			sourceServices:  {Kind: api.QueryKind_QUERY_KIND_SERVICES, MaxSettledCount: new(uint32(maxOverviewServices))},
+			sourceWorkers:   {Kind: api.QueryKind_QUERY_KIND_WORKERS, MaxSettledCount: new(uint32(0))},
 			sourceProposals: {Kind: api.QueryKind_QUERY_KIND_PROPOSALS},
 		},
 	}
@@ -86,7 +87,11 @@ func parseView(queryString string) (view, error) {
 	switch v.kind {
 	case "", "overview":
 		v.kind, v.queries[sourceEvents] = "overview", events
-	case "services", "workers", "live":
+	case "services":
+		v.queries[sourceServices].MaxSettledCount = nil
+	case "workers":
+		v.queries[sourceWorkers].MaxSettledCount = nil
+	case "live":
 	case "volumes":
 		v.queries[sourceVolumes] = &api.Query{Kind: api.QueryKind_QUERY_KIND_VOLUMES}
 	case "volume":
@@ -100,6 +105,7 @@ func parseView(queryString string) (view, error) {
 			events.Service, v.queries[sourceService] = v.name, &api.Query{Kind: api.QueryKind_QUERY_KIND_SERVICE, Service: v.name, OmitTasks: true}
 			v.queries[sourceVolumes] = &api.Query{Kind: api.QueryKind_QUERY_KIND_VOLUMES, Service: v.name}
 		} else {
+			v.queries[sourceWorker] = &api.Query{Kind: api.QueryKind_QUERY_KIND_WORKERS, Worker: v.name}
 			events.Worker, v.queries[sourceInstances] = v.name, &api.Query{Kind: api.QueryKind_QUERY_KIND_VOLUME_INSTANCES, Worker: v.name}
 		}
 		// Any key can cause rejections that name this service or worker. The view of events has them.

@@ -1,9 +1,6 @@
 package dashboard
 
 import (
-	"maps"
-	"slices"
-
 	"github.com/quorate/quorate/api"
 )
 
@@ -41,8 +38,8 @@ type workerRow struct {
 type regionRow struct {
 	usage
 	Name        string `json:"name"`
-	WorkerCount int    `json:"worker_count"`
-	DownCount   int    `json:"down_count"`
+	WorkerCount uint64 `json:"worker_count"`
+	DownCount   uint64 `json:"down_count"`
 }
 
 // classifyWorker does not count a drain or a pause as a problem, since an operator has asked for it.
@@ -86,20 +83,21 @@ func listWorkerKeywords(worker *api.WorkerInfo) []string {
 	return keywords
 }
 
-func describeRegions(workers []*api.WorkerInfo) []regionRow {
-	regions := map[string]regionRow{}
-	for _, worker := range workers {
-		name := worker.GetSpec().GetRegion()
-		region := regions[name]
-		region.addWorker(worker)
-		if region.Name, region.WorkerCount = name, region.WorkerCount+1; worker.Down {
-			region.DownCount++
+// describeRegions adds up the workers of result, unless the managers have.
+func describeRegions(result *api.QueryResult) []regionRow {
+	regions, sums := result.Regions, api.RegionSums{}
+	if len(regions) == 0 {
+		for _, worker := range result.Workers {
+			sums.AddWorker(worker)
 		}
-		regions[name] = region
+		regions = sums.ListRegions()
 	}
 	rows := []regionRow{}
-	for _, name := range slices.Sorted(maps.Keys(regions)) {
-		rows = append(rows, regions[name])
+	for _, region := range regions {
+		rows = append(rows, regionRow{Name: region.Name, WorkerCount: region.WorkerCount, DownCount: region.DownCount, usage: usage{
+			TaskCount: region.TaskCount, CPUMillis: region.CpuMillis, ReservedCPUMillis: region.ReservedCpuMillis,
+			MemoryMiB: region.MemoryMib, ReservedMemoryMiB: region.ReservedMemoryMib,
+		}})
 	}
 	return rows
 }

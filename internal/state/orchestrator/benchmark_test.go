@@ -274,3 +274,25 @@ func BenchmarkListAllTasks(b *testing.B) {
 		}
 	})
 }
+
+// BenchmarkReadFleet compares the lists of all services and workers with those of the unsettled ones.
+func BenchmarkReadFleet(b *testing.B) {
+	for name, maxSettledCount := range map[string]*uint32{"all": nil, "unsettled": new(uint32(0))} {
+		b.Run(name, func(b *testing.B) {
+			runAtBothSizes(b, func(b *testing.B, w *workload) {
+				w.deployAll()
+				byteCount := 0
+				for b.Loop() {
+					byteCount = 0
+					for _, kind := range []api.QueryKind{api.QueryKind_QUERY_KIND_SERVICES, api.QueryKind_QUERY_KIND_WORKERS} {
+						for query, hasPage := (&api.Query{Kind: kind, MaxSettledCount: maxSettledCount}), true; hasPage; hasPage = query.PageToken != nil {
+							page := newReader(w.fleet).Query(query, "")
+							query.PageToken, byteCount = page.NextPageToken, byteCount+len(api.Encode(page))
+						}
+					}
+				}
+				b.ReportMetric(float64(byteCount), "result-bytes")
+			})
+		})
+	}
+}

@@ -48,6 +48,8 @@ type pageBuilder struct {
 	remainingItems, remainingBytes int
 	// readCount is the work of a query of volumes so far.
 	readCount int
+	// settledCount is the number of items that omitsSettled has counted.
+	settledCount uint32
 }
 
 // Query returns one page for a query of kind SERVICES, SERVICE, TASKS, WORKERS, ENDPOINTS, VOLUMES or VOLUME_INSTANCES, for a reader who sees only the
@@ -174,6 +176,9 @@ func (p *pageBuilder) visitServices(visit func(s *store.Service, start pagePosit
 }
 
 func (p *pageBuilder) addService(s *store.Service, start pagePosition) bool {
+	if p.omitsService(s) {
+		return true
+	}
 	if !p.reserve(start) {
 		return false
 	}
@@ -321,11 +326,16 @@ func (p *pageBuilder) addWorkers(selected *store.Worker) {
 		addItem(p, &p.result.Workers, p.describeWorker(selected, p.scope))
 		return
 	}
+	p.addRegions()
 	for name, index := range p.store.WorkersByName.Ascend(p.start.name) {
+		w := p.store.Workers.Get(index)
+		if p.omitsWorker(w) {
+			continue
+		}
 		if !p.reserve(pagePosition{name: name}) {
 			return
 		}
-		addItem(p, &p.result.Workers, p.describeWorker(p.store.Workers.Get(index), p.scope))
+		addItem(p, &p.result.Workers, p.describeWorker(w, p.scope))
 	}
 }
 

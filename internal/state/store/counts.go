@@ -54,8 +54,13 @@ func tallyService(s *Service) serviceTally {
 		DesiredTasks: s.GetDesiredCount(), PendingTasks: s.GetPendingCount(),
 		RestartingTasks: s.PhaseCounts[PhaseDelayed], FailedTasks: s.FailedCount,
 		Unfinished: uint32(CountIf(s.isUnfinished())), Paused: uint32(CountIf(s.Rollout.IsPaused())),
-		Degraded: uint32(CountIf(!s.Removed && uint32(s.Tasks.Running)+s.GetCompletedCount() < s.GetDesiredCount())),
+		Degraded: uint32(CountIf(s.IsDegraded())),
 	}
+}
+
+// IsDegraded reports whether the service has fewer running and completed tasks than desired ones.
+func (s *Service) IsDegraded() bool {
+	return !s.Removed && uint32(s.Tasks.Running)+s.GetCompletedCount() < s.GetDesiredCount()
 }
 
 // replace subtracts the contribution previous, and adds next.
