@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/quorate/quorate/certificate"
@@ -26,6 +27,8 @@ type directoryPoller struct {
 	mirror       *discovery.Mirror
 	files        *directoryFiles
 	managerIndex int
+	// polledAt is the time of the last periodic poll.
+	polledAt time.Time
 }
 
 // startDirectoryPoller gives the stored view to the consumer, if there is one, and keeps it current until ctx ends.
@@ -73,9 +76,40 @@ func (p *directoryPoller) run(ctx context.Context) {
 			p.sendRequest()
 		case <-timer.C:
 			timer.Reset(addJitter(directoryPollInterval))
-			p.sendRequest()
+			// A request that is older than a waiting response would fetch the same changes again.
+			for range len(p.directoryResponses) {
+				p.acceptUpdate(<-p.directoryResponses)
+			}
+			if time.Since(p.polledAt) >= getPollBackoff(p.listReplyDelays()) {
+				p.polledAt = time.Now()
+				p.sendRequest()
+			}
 		}
 	}
+}
+
+// listReplyDelays returns the delay of each manager's last heartbeat reply, or 0 if there is none.
+func (p *directoryPoller) listReplyDelays() (delays [certificate.ManagerCount]time.Duration) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for index, s := range p.streams {
+		if s != nil {
+			delays[index] = s.replyDelay
+		}
+	}
+	return delays
+}
+
+// getPollBackoff returns the least time between two periodic polls. It is 0 unless three managers' replies are late, which
+// shows that the worker's own processors or link are overloaded. Polls are the only work that a worker can omit: their
+// changes coalesce, whereas a late heartbeat ends its lease, and gets its tasks evicted.
+func getPollBackoff(replyDelays [certificate.ManagerCount]time.Duration) time.Duration {
+	slices.Sort(replyDelays[:])
+	delay := replyDelays[certificate.ManagerCount-certificate.Quorum]
+	if delay <= directoryPollInterval {
+		return 0
+	}
+	return min(pollBackoffFactor*(delay-directoryPollInterval), maxPollBackoff)
 }
 
 // getAuthority returns the manager set and the mark, and whether the worker holds a lease of that set.

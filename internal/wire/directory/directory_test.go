@@ -143,3 +143,22 @@ func TestLargeNetworkIsSelectedByName(t *testing.T) {
 		}
 	}
 }
+
+func TestContentOutlivesTheReuseOfItsPathBuffer(t *testing.T) {
+	entries := lo.Times(50, func(index int) entry { return entry{fmt.Sprint(index % 10), fmt.Sprint(index / 10), "1", "1"} })
+	root := buildDirectory(entries...)
+	var buffer PathBuffer
+	contents := map[Selection]*Node{}
+	for _, keys := range entries {
+		for _, selection := range []Selection{{Scope: keys[0]}, {keys[0], keys[1]}} {
+			query := Query{Selection: selection}
+			verified := lo.Must(query.VerifyInto(&buffer, root.GetHash(), query.Prove(root, 0), nil))
+			require.Equal(t, query.Prove(root, 0), query.Prove(verified, 0))
+			contents[selection] = query.FindContent(verified)
+		}
+	}
+	for selection, content := range contents {
+		require.Equal(t, listEntries(selection.FindContent(root)), listEntries(content))
+		require.Equal(t, selection.FindContent(root).GetHash(), content.GetHash())
+	}
+}

@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"math"
+	"slices"
 
 	"github.com/quorate/quorate/certificate"
 )
@@ -121,7 +122,23 @@ func (p *prover) appendReference(n *Node) {
 
 // Verify returns the directory with rootHash, pruned to q. base is an earlier result for q, or nil.
 func (q Query) Verify(rootHash certificate.Hash, proof []byte, base *Node) (*Node, error) {
-	v := verifier{walker: q.newWalker(), remaining: proof}
+	return q.VerifyInto(new(PathBuffer), rootHash, proof, base)
+}
+
+// PathBuffer is reusable memory for the nodes of a proof above its content. Those are half of a poll's nodes, and the next proof
+// replaces all of them. The zero value is ready.
+type PathBuffer struct {
+	nodes []Node
+	// neededCount is the number of such nodes in the last proof.
+	neededCount int
+}
+
+// VerifyInto is Verify, and overwrites the earlier result that buffer has held, which must not be base. The
+// Selection.FindContent of that result stays valid.
+func (q Query) VerifyInto(buffer *PathBuffer, rootHash certificate.Hash, proof []byte, base *Node) (*Node, error) {
+	clear(buffer.nodes)
+	*buffer = PathBuffer{nodes: slices.Grow(buffer.nodes[:0], min(buffer.neededCount, maxProofDepth))}
+	v := verifier{walker: q.newWalker(), remaining: proof, pathBuffer: buffer}
 	v.references = newResolver(v.findContent(base), len(proof))
 	root := v.readNode(scopeLevel, 0, true, nil)
 	switch {
@@ -139,8 +156,21 @@ type verifier struct {
 	walker
 	remaining  []byte
 	references resolver
+	pathBuffer *PathBuffer
 	nodeCount  int
 	err        error
+}
+
+// allocateNode returns a zero node for level.
+func (v *verifier) allocateNode(level int) *Node {
+	if level < v.keyCount {
+		buffer := v.pathBuffer
+		if buffer.neededCount++; len(buffer.nodes) < cap(buffer.nodes) {
+			buffer.nodes = buffer.nodes[:len(buffer.nodes)+1]
+			return &buffer.nodes[len(buffer.nodes)-1]
+		}
+	}
+	return new(Node)
 }
 
 func (v *verifier) require(condition bool, err error) bool {
@@ -180,7 +210,8 @@ func (v *verifier) readNode(level, depth int, isSelected bool, previous *Node) *
 		return nil
 	}
 	if !isSelected {
-		pruned := &Node{kind: kindPruned, isSealed: true}
+		pruned := v.allocateNode(level)
+		pruned.kind, pruned.isSealed = kindPruned, true
 		v.readInto(pruned.hash[:])
 		return pruned
 	}
@@ -194,7 +225,9 @@ func (v *verifier) readNode(level, depth int, isSelected bool, previous *Node) *
 		v.require(n != nil, ErrUnknownReference)
 		return n
 	case kindLeaf:
-		n = &Node{kind: kind, leafCount: 1, Key: string(v.readBytes(v.readUvarint())), Value: bytes.Clone(v.readBytes(v.readUvarint()))}
+		n = v.allocateNode(level)
+		n.kind, n.leafCount, n.Key = kind, 1, string(v.readBytes(v.readUvarint()))
+		n.Value = bytes.Clone(v.readBytes(v.readUvarint()))
 		if level == v.keyCount-1 {
 			previous = v.references.base
 		} else {
@@ -205,7 +238,8 @@ func (v *verifier) readNode(level, depth int, isSelected bool, previous *Node) *
 			v.references.readEndpoints.add(n.Nested)
 		}
 	case kindBranch:
-		n = &Node{kind: kind, bit: v.readByte(), leafCount: uint32(v.readUvarint())}
+		n = v.allocateNode(level)
+		n.kind, n.bit, n.leafCount = kind, v.readByte(), uint32(v.readUvarint())
 		if v.require(n.bit < pathBits, errMalformedProof) {
 			for side := range uint8(len(n.children)) {
 				n.children[side] = v.readNode(level, depth+1, v.selectsChild(n, level, side), findPreviousChild(previous, n.bit, side))

@@ -14,7 +14,7 @@ func readChange(t *testing.T, previous, next *Node) *verifier {
 	next.Seal(2)
 	base := lo.Must(sampleQuery.Verify(previous.GetHash(), sampleQuery.Prove(previous, 0), nil))
 	proof := sampleQuery.Prove(next, 1)
-	v := &verifier{walker: sampleQuery.newWalker(), remaining: proof, references: newResolver(sampleQuery.FindContent(base), len(proof))}
+	v := &verifier{pathBuffer: &PathBuffer{}, walker: sampleQuery.newWalker(), remaining: proof, references: newResolver(sampleQuery.FindContent(base), len(proof))}
 	root := v.readNode(scopeLevel, 0, true, nil)
 	require.NoError(t, v.err)
 	require.Equal(t, listEntries(next), listEntries(root))

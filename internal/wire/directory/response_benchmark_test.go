@@ -42,10 +42,11 @@ func BenchmarkPoll(b *testing.B) {
 	})
 	b.Run("worker", func(b *testing.B) {
 		proofs := NewResponse(source, request).BuildProofs()
+		var buffer PathBuffer
 		b.ReportAllocs()
 		for b.Loop() {
 			for _, proof := range proofs {
-				lo.Must(Query{Selection: Selection{Scope: proof.Scope}}.Verify(root.GetHash(), proof.Nodes, copies[proof.Scope]))
+				lo.Must(Query{Selection: Selection{Scope: proof.Scope}}.VerifyInto(&buffer, root.GetHash(), proof.Nodes, copies[proof.Scope]))
 			}
 		}
 	})

@@ -1,6 +1,7 @@
 package component
 
 import (
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -59,6 +60,7 @@ func (c *endpointConsumer) ListSelections() (selections []directory.Selection) {
 		c.routes.CheckHeldRoutes(time.Now(), func(uint32) peering.Connections { return peering.NoConnections })
 		selections = append(c.routes.ListSelections(), directory.Selection{Scope: directory.IngressScope})
 	}
+	selections = slices.Grow(selections, 3*len(c.lookups))
 	for _, lookups := range c.lookups {
 		for _, lookup := range lookups {
 			network := directory.Selection{Scope: lookup.Scope}

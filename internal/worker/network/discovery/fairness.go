@@ -4,8 +4,6 @@ import (
 	"cmp"
 	"slices"
 
-	"github.com/samber/lo"
-
 	"github.com/quorate/quorate/internal/wire/directory"
 )
 
@@ -15,29 +13,36 @@ import (
 func OrderFairly(selections []directory.Selection, orderBranches func([][]directory.Selection)) []directory.Selection {
 	sorted := slices.Clone(selections)
 	slices.SortStableFunc(sorted, func(a, b directory.Selection) int { return cmp.Compare(a.Scope, b.Scope) })
-	return interleaveBranches(sorted, 0, orderBranches)
+	interleaveBranches(sorted, make([]directory.Selection, 0, len(sorted)), orderBranches)
+	return sorted
 }
 
-// interleaveBranches is OrderFairly for sorted selections whose scopes share their first depth bytes.
-func interleaveBranches(sorted []directory.Selection, depth int, orderBranches func([][]directory.Selection)) []directory.Selection {
+// interleaveBranches is OrderFairly for sorted selections, in place. buffer is empty, and has their capacity.
+func interleaveBranches(sorted, buffer []directory.Selection, orderBranches func([][]directory.Selection)) {
 	if len(sorted) < 2 {
-		return sorted
+		return
 	}
-	first, last := sorted[0].Scope, sorted[len(sorted)-1].Scope
+	first, last, depth := sorted[0].Scope, sorted[len(sorted)-1].Scope, 0
 	for depth < len(first) && first[depth] == last[depth] {
 		depth++
 	}
-	var branches [][]directory.Selection
-	if first == last {
-		branches = lo.Chunk(sorted, 1)
-	} else {
-		branches = lo.PartitionBy(sorted, func(s directory.Selection) string { return s.Scope[depth:min(depth+1, len(s.Scope))] })
-	}
-	for index, branch := range branches {
-		branches[index] = interleaveBranches(branch, depth, orderBranches)
+	// Only the first scope can end at depth.
+	isSameBranch := func(a, b string) bool { return first != last && (a == b || len(a) > depth && a[depth] == b[depth]) }
+	branches := make([][]directory.Selection, 0, min(len(sorted), 16))
+	for start, end := 0, 1; start < len(sorted); end++ {
+		if end == len(sorted) || !isSameBranch(sorted[start].Scope, sorted[end].Scope) {
+			interleaveBranches(sorted[start:end], buffer, orderBranches)
+			branches, start = append(branches, sorted[start:end]), end
+		}
 	}
 	if orderBranches != nil {
 		orderBranches(branches)
 	}
-	return lo.Interleave(branches...)
+	for index := 0; len(branches) > 0; index++ {
+		for _, branch := range branches {
+			buffer = append(buffer, branch[index])
+		}
+		branches = slices.DeleteFunc(branches, func(branch []directory.Selection) bool { return len(branch) == index+1 })
+	}
+	copy(sorted, buffer)
 }

@@ -41,6 +41,10 @@ type subscription struct {
 	position guard.Position
 	// needsWholeProof is set after a proof that referred to a node outside root.
 	needsWholeProof bool
+	// pathBuffer holds the nodes of root above content.
+	pathBuffer directory.PathBuffer
+	// isSelected belongs to Subscribe.
+	isSelected bool
 }
 
 // Mirror holds the copies of one worker. It is not safe for concurrent use.
@@ -50,6 +54,8 @@ type Mirror struct {
 	// newest is the highest position that the worker has verified.
 	newest    guard.Position
 	refreshes []pendingRefresh
+	// sparePathBuffer belongs to no subscription.
+	sparePathBuffer directory.PathBuffer
 	// loadedClusterID and loadedPosition describe the file that Load has read.
 	loadedClusterID certificate.Hash
 	loadedPosition  guard.Position
@@ -69,15 +75,18 @@ func (m *Mirror) Subscribe(selections []directory.Selection, mark guard.Position
 	if len(selections) > directory.MaxQueries {
 		selections = OrderFairly(selections, nil)[:directory.MaxQueries]
 	}
-	isSelected := make(map[directory.Selection]bool, len(selections))
 	for _, selection := range selections {
-		if isSelected[selection] = true; m.subscriptions[selection] == nil {
-			m.subscriptions[selection] = &subscription{position: m.newest}
+		held := m.subscriptions[selection]
+		if held == nil {
+			held = &subscription{position: m.newest}
+			m.subscriptions[selection] = held
 		}
+		held.isSelected = true
 	}
-	maps.DeleteFunc(m.subscriptions, func(selection directory.Selection, held *subscription) bool {
-		hasChanged = hasChanged || !isSelected[selection] && held.root != nil
-		return !isSelected[selection]
+	maps.DeleteFunc(m.subscriptions, func(_ directory.Selection, held *subscription) bool {
+		isDropped := !held.isSelected
+		hasChanged, held.isSelected = hasChanged || isDropped && held.root != nil, false
+		return isDropped
 	})
 	return hasChanged
 }
@@ -91,10 +100,11 @@ const (
 // CreateRequest returns the request for all changes, with its queries in random order. Beyond the limits it holds a
 // random part of the largest tenants' queries: a fixed rotation could send the same part to the faulty manager each time.
 func (m *Mirror) CreateRequest() *workerpb.DirectoryRequest {
-	request, byteCount := &workerpb.DirectoryRequest{AcceptsTaskOwners: true}, 0
-	for _, selection := range OrderFairly(lo.Keys(m.subscriptions), mutable.Shuffle) {
-		held := m.subscriptions[selection]
-		query := &workerpb.DirectoryQuery{Scope: selection.Scope, Name: selection.Name}
+	queries, byteCount := make([]workerpb.DirectoryQuery, min(len(m.subscriptions), maxRequestQueries)), 0
+	request := &workerpb.DirectoryRequest{AcceptsTaskOwners: true, Queries: make([]*workerpb.DirectoryQuery, 0, len(queries))}
+	for index, selection := range OrderFairly(lo.Keys(m.subscriptions), mutable.Shuffle)[:len(queries)] {
+		held, query := m.subscriptions[selection], &queries[index]
+		query.Scope, query.Name = selection.Scope, selection.Name
 		if held.root != nil {
 			if query.Digest = selection.ComputeDigest(held.content); !held.needsWholeProof {
 				query.BaseHeight = held.position.Height
@@ -105,7 +115,7 @@ func (m *Mirror) CreateRequest() *workerpb.DirectoryRequest {
 			query.Digest = nil
 		}
 		byteCount += query.SizeVT()
-		if byteCount > maxRequestBytes || len(request.Queries) == maxRequestQueries {
+		if byteCount > maxRequestBytes {
 			break
 		}
 		request.Queries = append(request.Queries, query)
@@ -131,18 +141,22 @@ func (m *Mirror) AcceptUpdate(update *workerpb.DirectoryUpdate, managers *certif
 	if m.newest.IsBefore(position) {
 		m.newest = position
 	}
-	taskNames := NewTaskNames(lo.Keys(m.subscriptions))
+	// taskNames is nil until a proof has no subscription.
+	var taskNames TaskNames
 	var referenceError error
 	for _, proof := range update.Proofs {
 		query := directory.Query{Selection: directory.Selection{Scope: proof.Scope, Name: proof.Name}, WorkerKey: m.workerKey}
 		held := m.subscriptions[query.Selection]
+		if held == nil && taskNames == nil {
+			taskNames = NewTaskNames(lo.Keys(m.subscriptions))
+		}
 		if held == nil && m.adoptTaskOwner(taskNames, query, rootHash, proof.Nodes, position) {
 			hasChanged = true
 		}
 		if held == nil || position.IsBefore(held.position) || position == held.position && held.root != nil {
 			continue
 		}
-		root, err := query.Verify(rootHash, proof.Nodes, held.root)
+		root, err := query.VerifyInto(&m.sparePathBuffer, rootHash, proof.Nodes, held.root)
 		if errors.Is(err, directory.ErrUnknownReference) {
 			if held.needsWholeProof || held.root == nil {
 				referenceError = cmp.Or(referenceError, ErrOutdatedReference)
@@ -155,7 +169,9 @@ func (m *Mirror) AcceptUpdate(update *workerpb.DirectoryUpdate, managers *certif
 		if err != nil {
 			return hasChanged, err
 		}
-		*held, hasChanged = subscription{root: root, content: query.FindContent(root), position: position}, true
+		pathBuffer := m.sparePathBuffer
+		m.sparePathBuffer = held.pathBuffer
+		*held, hasChanged = subscription{root: root, content: query.FindContent(root), position: position, pathBuffer: pathBuffer}, true
 	}
 	return hasChanged, referenceError
 }

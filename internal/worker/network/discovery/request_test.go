@@ -63,3 +63,17 @@ func TestNetworksOfOneTenantDoNotDisplaceTheSubscriptionsOfAnother(t *testing.T)
 		require.NotNil(t, mirror.subscriptions[selection], "%v", selection)
 	}
 }
+
+// BenchmarkPoll measures the request of a worker on 16 of 2,000 networks.
+func BenchmarkPoll(b *testing.B) {
+	var selections []directory.Selection
+	for index := range 16 {
+		selections = append(selections, directory.Selection{Scope: fmt.Sprint("network-", index*index*index%2000)})
+	}
+	mirror := NewMirror(certificate.PublicKey{})
+	b.ReportAllocs()
+	for b.Loop() {
+		mirror.Subscribe(selections, guard.Position{})
+		mirror.CreateRequest()
+	}
+}
