@@ -110,7 +110,7 @@ func (a *admission) admitConnections(ctx context.Context, start func(*pendingCon
 	for a.arrived.Wait(ctx) {
 		for a.hasWaiting() && a.waitForSlot(ctx) {
 			next := a.takeWaiting()
-			if time.Since(next.arrivedAt) > a.limits.handshakeQueueTimeout {
+			if time.Since(next.arrivedAt) > a.limits.getSlotTimeout() {
 				_ = next.socket.Close()
 				continue
 			}

@@ -83,8 +83,10 @@ func (s *server) admitHandshake(hello *tls.ClientHelloInfo) (*tls.Config, error)
 }
 
 // getConcentratorLimits gives the handshakes of workers all processors but one, because the process serves nobody else.
+// A worker leaves a silent concentrator sooner than a manager, also during the handshake.
 func getConcentratorLimits(base limits) *limits {
 	base.workerHandshakeCount = max(base.workerHandshakeCount, runtime.GOMAXPROCS(0)-1)
+	base.handshakeQueueTimeout = min(base.handshakeQueueTimeout, base.keepaliveInterval+concentratorReplyTimeout/2)
 	return &base
 }
 

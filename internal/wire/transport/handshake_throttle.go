@@ -64,7 +64,7 @@ func (t *handshakeThrottle) waitForTurn(hello *tls.ClientHelloInfo) (*tls.Config
 			pending.leaveSlot()
 		}
 	}
-	ctx, cancel := context.WithTimeout(pending.ctx, t.limits.handshakeQueueTimeout)
+	ctx, cancel := context.WithDeadline(pending.ctx, pending.arrivedAt.Add(t.limits.handshakeQueueTimeout))
 	defer cancel()
 	endTurn, err := turns.Acquire(ctx, pending.source)
 	pending.socket.readHook = endTurn

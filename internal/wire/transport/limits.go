@@ -145,8 +145,8 @@ type limits struct {
 	closeTimeout time.Duration
 	// startupDuration is the time from the start of Serve in which workers wait for their handshakes without a slot.
 	startupDuration time.Duration
-	// handshakeQueueTimeout bounds the wait of a connection for its slot, and that for its handshake's turn. A dialer
-	// gives up after 5 s.
+	// handshakeQueueTimeout bounds the time from a connection's arrival until its handshake's turn. It is below the dialer's
+	// timeout of 5 s, or a full queue would hold only connections whose dialers have left.
 	handshakeQueueTimeout time.Duration
 
 	workerHandshakeCount  int
@@ -154,6 +154,11 @@ type limits struct {
 	maxPendingConnections int
 	maxQueuedBytes        int
 	maxKeyBytes           int64
+}
+
+// getSlotTimeout bounds the wait for a slot, and leaves a quarter of handshakeQueueTimeout for the turn.
+func (l *limits) getSlotTimeout() time.Duration {
+	return l.handshakeQueueTimeout - l.handshakeQueueTimeout/4
 }
 
 var defaultLimits = limits{

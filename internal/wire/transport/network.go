@@ -157,7 +157,7 @@ func (n *network) Serve(ctx context.Context, listener net.Listener, getKey func(
 		server.config, server.throttle = role.newServerTLSConfig(), newHandshakeThrottle(getConcentratorLimits(n.limits), monitor)
 	}
 	server.config.GetConfigForClient = server.admitHandshake
-	admission := newAdmission(&n.limits, monitor)
+	admission := newAdmission(server.throttle.limits, monitor)
 	defer admission.closeWaiting()
 
 	enableReadinessAnnouncement(ctx, server.config)
