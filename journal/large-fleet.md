@@ -45,8 +45,13 @@ These are shares of a manager's CPU time, from profiles on that busy machine.
 | 100,000 workers that only send heartbeats | The trunks' messages 43%, in which the charge to `worker_time` takes 10% and `RecordHeartbeat` 8%. `ScanWorkers` 17%, over half of it in `findNewCondition`. |
 | Enrolling 25,000 and starting 250,000 tasks | The trunks' messages 24%, execution 18%, snapshots 9%, reads and pushes 8%, collections 6%. |
 
-A manager reports at most 128 worker conditions for each scan, and scans a large fleet every 700 ms. By calculation, a condition of all 100,000 workers, such as the key of a
-volume store after the raise to level 5, thus takes 9 minutes. Synthetic workers state none.
+The scan and the charge are each about 0.06 core at 100,000 workers, of 3.3 under load, and were left alone.
+
+**Conditions.** A manager reported at most 128 worker conditions for each scan, and scans a large fleet every 700 ms. A condition of all 100,000 workers, such as a tunnel or the key of a
+volume store, would have taken 9 minutes. A scan now collects 2,048, and each report takes the next ones once the earlier ones have committed. When 20,000 synthetic workers stated a new capacity, the cluster
+applied 175, 186 and 163 a second before, and 618, 594 and 804 after, in alternating runs. The interval of reports now limits that, so 100,000 still need almost 3 minutes.
+
+**Enrolment.** The lab sent one command at a time, which took 22 to 29 s above. It now has 16 outstanding, and enrols 20,000 workers in 2 to 5 s on the busy machine.
 
 ## All workers dial at once
 
@@ -55,8 +60,8 @@ A worker whose handshake is dropped now backs off up to 6 s, which gives about 1
 manager needs its workers within the heartbeat timeout.
 
 **A wrong guess.** A slow server evicts the connection that has waited longest, which is also the next to get its turn. That looked like a livelock. In virtual time, with 100 to 300 slots and 20 to 100
-handshakes a second, the server completed 76 to 85% of what it could. Renewing a connection's slot at its turn, and shortening the queue, gave 92 to 96%. That was not kept, because it doubles how long one
-host can hold a slot.
+handshakes a second, the server completed 76 to 85% of what it could. Renewing a connection's slot at its turn, and shortening the queue, gave 92 to 96%. The renewal was not kept, because it doubles how long one
+host can hold a slot. The real collapse was on concentrators, whose queue outlasted a worker's timeout ([HALT-66](bugs/halt-66-handshakes-for-absent-dialers.md)).
 
 ## Violations under overload
 

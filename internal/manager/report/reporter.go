@@ -91,6 +91,7 @@ func (r *Reporter) Run(ctx context.Context) {
 			if !committed.State.IsBelowLevel3() {
 				report.RoundTripsUs = r.Replica.ListRoundTrips(status.Trust.Current().Epoch())
 			}
+			r.Witness.AdvanceConditions(committed.State)
 			r.publishReport(status, report, committed.State.ActiveFeatureLevel())
 			timer.Reset(clockReportInterval)
 		}

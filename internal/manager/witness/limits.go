@@ -51,6 +51,8 @@ const (
 	missingLeaseTimeout = 3 * time.Second
 	// minConditionInterval is the shortest time from one change of a worker's condition to the report of the next.
 	minConditionInterval = time.Second
+	// maxBacklogConditions is the number of conditions that one scan collects.
+	maxBacklogConditions = 16 * statepb.Level5MaxReportConditions
 	// maxAgentDescriptionBytes keeps the resulting condition within the limit of every feature level.
 	maxAgentDescriptionBytes = statepb.Level2MaxConditionBytes - 38
 

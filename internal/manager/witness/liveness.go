@@ -35,11 +35,7 @@ func (w *Witness) ScanWorkers(committed *state.State, now time.Time) (isOverload
 	}
 	var result Liveness
 	workers, servingMask, lateCount := committed.Fleet(), committed.GetServingManagerMask(), 0
-	result.Conditions = w.listStopConditions(workers)
-	maxConditionCount := statepb.Level5MaxReportConditions
-	if committed.IsBelowLevel5() {
-		maxConditionCount = statepb.MaxReportConditions
-	}
+	backlog := conditionBacklog{ofRemovedWorkers: w.listStopConditions(workers)}
 	graceAge := now.Sub(w.graceStartedAt)
 	for index, spec := range workers.ListWorkers() {
 		if index%scanBatchWorkers == 0 {
@@ -73,16 +69,16 @@ func (w *Witness) ScanWorkers(committed *state.State, now time.Time) (isOverload
 				w.enqueueWorker(observed)
 			}
 		}
-		if lastSeenAge <= recentHeartbeatAge && !committed.IsLevel1() && len(result.Conditions) < maxConditionCount {
+		if lastSeenAge <= recentHeartbeatAge && !committed.IsLevel1() && len(backlog.ofWorkers) < maxBacklogConditions {
 			lacksLease := !permitsLease(observed.unresponsiveManagers) && timeout == streampb.HeartbeatTimeout &&
 				min(observedAge, observed.lastSeenAt.Sub(observed.leaseLostAt), observed.lastSeenAt.Sub(observed.reachedQuorumAt)) >= missingLeaseTimeout
 			if condition := observed.findNewCondition(committed, index, lacksLease, now); condition != nil {
-				result.Conditions = append(result.Conditions, condition)
+				backlog.ofWorkers = append(backlog.ofWorkers, indexedCondition{index, condition})
 			}
 		}
 	}
-	result.Conditions = statepb.LimitConditions(result.Conditions, committed.IsBelowLevel5())
-	w.scannedAt, w.liveness = now, result
+	result.Conditions = backlog.selectConditions(committed)
+	w.scannedAt, w.liveness, w.conditions = now, result, backlog
 	if len(w.observations) > workers.CountWorkers() {
 		for key := range w.observations {
 			if _, found := workers.FindWorkerByKey(key); !found {

@@ -69,6 +69,7 @@ type Witness struct {
 	scannedAt, graceStartedAt time.Time
 	overload                  overload
 	liveness                  Liveness
+	conditions                conditionBacklog
 	// scanned is indexed by worker.
 	scanned []scannedWorker
 }

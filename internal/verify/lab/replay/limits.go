@@ -5,6 +5,8 @@ import "time"
 const (
 	// enrolmentBatchSize is the number of workers or operators that one command enrols.
 	enrolmentBatchSize = 250
+	// maxEnrolmentCommands bounds those commands that await an outcome.
+	maxEnrolmentCommands = 16
 	// maxSetupRequests bounds the setup events that await an outcome.
 	maxSetupRequests = 2048
 	// retryInterval separates the attempts of a refused setup command, and the polls of the cluster.

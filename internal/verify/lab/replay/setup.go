@@ -57,19 +57,33 @@ func (r *replay) enrolKeys(ctx context.Context) error {
 	if err := waitUntilReady(ctx, r.admin); err != nil {
 		return err
 	}
-	for batch := range slices.Chunk(operations, enrolmentBatchSize) {
-		var outcome client.Outcome
-		err := retryUntil(ctx, setupTimeout, func(ctx context.Context) error {
-			if outcome = r.admin.Execute(ctx, batch...); outcome.Status == client.StatusRefused {
-				return outcome.Err
+	// One session keeps the order of the commands, and so gives the workers the same indexes in every run.
+	for group := range slices.Chunk(slices.Collect(slices.Chunk(operations, enrolmentBatchSize)), maxEnrolmentCommands) {
+		pending := make([]*client.Pending, len(group))
+		for index, batch := range group {
+			pending[index] = r.admin.Submit(batch...)
+		}
+		for index, batch := range group {
+			if err := r.finishEnrolment(ctx, pending[index].Wait(ctx), batch); err != nil {
+				return err
 			}
-			return nil
-		})
-		if err := cmp.Or(err, outcome.Err); err != nil {
-			return err
 		}
 	}
 	return nil
+}
+
+// finishEnrolment sends batch again while it is refused. outcome is that of its first attempt.
+func (r *replay) finishEnrolment(ctx context.Context, outcome client.Outcome, batch []*api.Operation) error {
+	if outcome.Status != client.StatusRefused {
+		return outcome.Err
+	}
+	err := retryUntil(ctx, setupTimeout, func(ctx context.Context) error {
+		if outcome = r.admin.Execute(ctx, batch...); outcome.Status == client.StatusRefused {
+			return outcome.Err
+		}
+		return nil
+	})
+	return cmp.Or(err, outcome.Err)
 }
 
 // waitForWorkers returns when three managers count every worker as connected, and none is down.
