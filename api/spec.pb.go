@@ -1019,7 +1019,10 @@ type ContainerSpec struct {
 	// Each needs a grant. From feature level 5.
 	Devices []*Device `protobuf:"bytes,140,rep,name=devices,proto3" json:"devices,omitempty"`
 	// Where the engine sends the output. Without it, the worker's default applies. From feature level 5.
-	Logging       *Logging `protobuf:"bytes,28,opt,name=logging,proto3" json:"logging,omitempty"`
+	Logging *Logging `protobuf:"bytes,28,opt,name=logging,proto3" json:"logging,omitempty"`
+	// Mounts /run/quorate/docker.sock, which serves a read-only part of Swarm's API for the services on the task's networks.
+	// It needs a grant. From feature level 5.
+	SwarmApi      bool `protobuf:"varint,210,opt,name=swarm_api,json=swarmApi,proto3" json:"swarm_api,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1255,6 +1258,13 @@ func (x *ContainerSpec) GetLogging() *Logging {
 		return x.Logging
 	}
 	return nil
+}
+
+func (x *ContainerSpec) GetSwarmApi() bool {
+	if x != nil {
+		return x.SwarmApi
+	}
+	return false
 }
 
 // Logging selects a log driver of the engine.
@@ -1770,7 +1780,7 @@ type Grant struct {
 	Service string                 `protobuf:"bytes,1,opt,name=service,proto3" json:"service,omitempty"`
 	// Sorted. Each is privileged, host-network, host-pid, host-ipc, capability:NAME, bind:PATH, bind-read-only:PATH,
 	// external-volume:NAME or volume-driver:NAME, or from feature level 3 sysctl:NAME, ulimit:NAME, port:NUMBER/PROTOCOL
-	// or long-stop, or from feature level 5 bind-host-control:PATH, device:PATH or priority:high.
+	// or long-stop, or from feature level 5 bind-host-control:PATH, device:PATH, swarm-api or priority:high.
 	Permissions   []string `protobuf:"bytes,2,rep,name=permissions,proto3" json:"permissions,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -3118,7 +3128,7 @@ const file_api_spec_proto_rawDesc = "" +
 	"\n" +
 	"\b_runtimeB\x14\n" +
 	"\x12_entrypoint_lengthB\x10\n" +
-	"\x0e_stop_delay_ms\"\xf2\a\n" +
+	"\x0e_stop_delay_ms\"\x90\b\n" +
 	"\rContainerSpec\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12\x16\n" +
 	"\x06groups\x18\x02 \x03(\tR\x06groups\x12\x1a\n" +
@@ -3157,7 +3167,8 @@ const file_api_spec_proto_rawDesc = "" +
 	"\bhost_pid\x18\x1a \x01(\bR\ahostPid\x12\x19\n" +
 	"\bhost_ipc\x18\x1b \x01(\bR\ahostIpc\x12-\n" +
 	"\adevices\x18\x8c\x01 \x03(\v2\x12.quorate.v1.DeviceR\adevices\x12-\n" +
-	"\alogging\x18\x1c \x01(\v2\x13.quorate.v1.LoggingR\alogging\"N\n" +
+	"\alogging\x18\x1c \x01(\v2\x13.quorate.v1.LoggingR\alogging\x12\x1c\n" +
+	"\tswarm_api\x18\xd2\x01 \x01(\bR\bswarmApi\"N\n" +
 	"\aLogging\x12\x16\n" +
 	"\x06driver\x18\x01 \x01(\tR\x06driver\x12+\n" +
 	"\aoptions\x18\x02 \x03(\v2\x11.quorate.v1.LabelR\aoptions\"n\n" +

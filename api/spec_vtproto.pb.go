@@ -176,6 +176,7 @@ func (m *ContainerSpec) CloneVT() *ContainerSpec {
 	r.HostPid = m.HostPid
 	r.HostIpc = m.HostIpc
 	r.Logging = m.Logging.CloneVT()
+	r.SwarmApi = m.SwarmApi
 	if rhs := m.Groups; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -1264,6 +1265,9 @@ func (this *ContainerSpec) EqualVT(that *ContainerSpec) bool {
 				return false
 			}
 		}
+	}
+	if this.SwarmApi != that.SwarmApi {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -2516,6 +2520,18 @@ func (m *ContainerSpec) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.SwarmApi {
+		i--
+		if m.SwarmApi {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xd
+		i--
+		dAtA[i] = 0x90
 	}
 	if len(m.Devices) > 0 {
 		for iNdEx := len(m.Devices) - 1; iNdEx >= 0; iNdEx-- {
@@ -4636,6 +4652,9 @@ func (m *ContainerSpec) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.SwarmApi {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7298,6 +7317,26 @@ func (m *ContainerSpec) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 210:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SwarmApi", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.SwarmApi = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

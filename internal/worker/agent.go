@@ -17,6 +17,7 @@
 //     that of each exec session.
 //   - enrolment.go and succession.go decide when the worker gives up its key or moves to a restored cluster.
 //   - Package network/discovery verifies the names, endpoints and routes that directory.go requests.
+//   - Package network/swarmapi verifies the views of the Swarm API that swarm_view.go requests.
 //
 // # The other parts
 //
@@ -235,6 +236,7 @@ func (a *Agent) Run(parent context.Context) error {
 	a.mutex.Unlock()
 
 	a.startDirectoryPoller(ctx)
+	a.startSwarmViewPollers(ctx)
 	link.Maintain(ctx, link.Config{
 		Network: a.config.Network,
 		Channel: transport.ChannelWorker,

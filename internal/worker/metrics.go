@@ -25,7 +25,7 @@ func newCollector(agent *Agent) prometheus.Collector {
 }
 
 func (a *Agent) listMetrics() []prometheus.Metric {
-	var metrics []prometheus.Metric
+	metrics := a.listSwarmViewMetrics()
 	add := func(kind prometheus.ValueType, name, help string, value uint64, labels prometheus.Labels) {
 		description := prometheus.NewDesc("quorate_worker_"+name, help, nil, labels)
 		metrics = append(metrics, prometheus.MustNewConstMetric(description, kind, float64(value)))

@@ -50,6 +50,7 @@ func estimateCost(response *workerpb.WorkerResponse, size int, isExpected bool, 
 	update := response.GetAssignmentUpdate()
 	itemCount := len(update.GetSpecs()) + len(update.GetCertificate().GetSignatures()) + len(response.Shares) + len(response.StartedTaskIds)
 	itemCount += len(response.Directory.GetProofs()) + len(response.Directory.GetCertificate().GetSignatures())
+	itemCount += len(response.SwarmView.GetParts())
 	if isExpected {
 		return messageOverheadBytes + api.EstimateMemory(max(size, update.SizeVT()-verifiedBytes), itemCount)
 	}

@@ -53,6 +53,7 @@ type managerStream struct {
 	hasWarned atomic.Bool
 	// awaitsDirectory is set from a directory request until its response.
 	awaitsDirectory atomic.Bool
+	swarmViews      swarmViewRequests
 }
 
 // serveManager handles the messages of manager index, whose key package link has checked.
@@ -84,6 +85,7 @@ func (a *Agent) serveManager(ctx context.Context, _ *certificate.Managers, index
 			isExpected, err = a.receiveAssignmentAndHeartbeat(s, response)
 		}
 		a.queueDirectoryUpdate(s, response.Directory)
+		s.swarmViews.deliverResponse(response.SwarmView)
 		if response.Secret != nil {
 			a.receiveSecretReply(s, response.Secret)
 		}

@@ -50,9 +50,11 @@ func (c *serviceConverter) applyExtension(service *api.ServiceSpec, config types
 			c.applyScheduleSetting(service, name, text)
 		case "stop_delay":
 			service.Task.StopDelayMs = new(c.parseDuration(key, text))
+		case "swarm_api":
+			c.applySwarmAPI(service.Task, key, text)
 		default:
 			c.failKey(key, "unknown key, expected auto_rebalance, canaries, health_http_port, health_http_path, health_tcp_port, job_drain_timeout, job_timeout, "+
-				"max_disruptions, offline_restart, overlap, priority, progress_deadline, schedule, start_deadline, stop_delay or time_zone")
+				"max_disruptions, offline_restart, overlap, priority, progress_deadline, schedule, start_deadline, stop_delay, swarm_api or time_zone")
 		}
 	}
 	c.checkError(extensionKey+".schedule", CompileSchedule(service))

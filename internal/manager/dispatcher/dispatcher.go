@@ -81,6 +81,7 @@ type Dispatcher struct {
 	lastProbeID atomic.Uint64
 
 	execRelays *execRelays
+	swarmViews *swarmViews
 	logReaders logReaders
 	// revocationNotice is the result of the last PushRevocations.
 	revocationNotice *workerpb.HeartbeatReply
@@ -100,6 +101,7 @@ func New(config Config) *Dispatcher {
 		bulkSignal:     wait.NewSignal(),
 		pacer:          pacer.New(workers.count),
 		resources:      newResources(config.Throttling),
+		swarmViews:     newSwarmViews(config.Throttling),
 		execRelays:     newExecRelays(config.Throttling),
 		logReaders:     logReaders{grants: map[certificate.PublicKey]*api.LogGrant{}},
 	}

@@ -166,6 +166,11 @@ func (s *session) handleWorkerRequest(request *workerpb.WorkerRequest) error {
 			return err
 		}
 	}
+	if request.SwarmView != nil {
+		if err := d.startSwarmViewRequest(worker, request.SwarmView, requests); err != nil {
+			return err
+		}
+	}
 	if request.Relay == nil {
 		return nil
 	}

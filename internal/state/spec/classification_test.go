@@ -54,6 +54,7 @@ var grantedFields = map[string]struct{ task, permission string }{
 	"ContainerSpec.host_network":    {`container {host_network: true} ports {target: 22 published: 22}`, "host-network"},
 	"ContainerSpec.host_pid":        {`container {host_pid: true}`, "host-pid"},
 	"ContainerSpec.host_ipc":        {`container {host_ipc: true}`, "host-ipc"},
+	"ContainerSpec.swarm_api":       {`container {swarm_api: true}`, "swarm-api"},
 	"ContainerSpec.cap_add":         {`container {cap_add: "sys_nice"}`, "capability:SYS_NICE"},
 	"ContainerSpec.sysctls":         {`container {sysctls {key: "net.ipv4.ip_forward"}}`, "sysctl:net.ipv4.ip_forward"},
 	"Ulimit.name":                   {`container {ulimits {name: "rtprio" hard: 1}}`, "ulimit:rtprio"},

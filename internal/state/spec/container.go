@@ -26,7 +26,7 @@ func checkContainerFields(task *api.TaskSpec) error {
 	}
 	return cmp.Or(
 		checkEnum("runtime", task.GetRuntime(), api.Runtime_name), checkContainer(task.GetContainer()),
-		checkFiles(task), checkNetworks(task.GetNetworks()),
+		checkFiles(task), checkNetworks(task.GetNetworks()), checkSwarmAPI(task),
 	)
 }
 

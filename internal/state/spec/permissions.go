@@ -84,7 +84,7 @@ func splitPermission(permission string) (kind, argument string) {
 
 func normalizePermission(permission string) (string, error) {
 	switch kind, argument := splitPermission(permission); kind {
-	case permissionPrivileged, permissionHostNetwork, permissionHostPID, permissionHostIPC, permissionLongStop:
+	case permissionPrivileged, permissionHostNetwork, permissionHostPID, permissionHostIPC, permissionLongStop, permissionSwarmAPI:
 		return kind, nil
 	case permissionCapability:
 		return kind + normalizeCapability(argument), checkCapability(argument)
@@ -112,7 +112,7 @@ func normalizePermission(permission string) (string, error) {
 	}
 	return "", fmt.Errorf("unknown permission %s, expected privileged, host-network, host-pid, host-ipc, long-stop, "+
 		"capability:NAME, bind:PATH, bind-read-only:PATH, bind-host-control:PATH, external-volume:NAME, volume-driver:NAME, "+
-		"sysctl:NAME, ulimit:NAME, device:PATH, log-driver:NAME, priority:high or port:NUMBER[/udp]", Quote(permission))
+		"sysctl:NAME, ulimit:NAME, device:PATH, log-driver:NAME, swarm-api, priority:high or port:NUMBER[/udp]", Quote(permission))
 }
 
 func normalizeBindPermission(kind, source string) (string, error) {
@@ -148,6 +148,7 @@ func listMissingPermissions(task *api.TaskSpec, granted []string, selectReadOnly
 	requireAny(container.GetHostNetwork(), permissionHostNetwork)
 	requireAny(container.GetHostPid(), permissionHostPID)
 	requireAny(container.GetHostIpc(), permissionHostIPC)
+	requireAny(container.GetSwarmApi(), permissionSwarmAPI)
 	for _, name := range container.GetCapAdd() {
 		requireAny(true, permissionCapability+normalizeCapability(name), permissionCapability+allCapabilities)
 	}

@@ -69,7 +69,7 @@ func getPriority(message api.Message, size int) priority {
 	case *workerpb.WorkerRequest:
 		isBulk = isLarge && message.Relay != nil && message.Status == nil
 	case *workerpb.WorkerResponse:
-		isBulk = isLarge && (message.Secret != nil || message.Relay != nil || message.Directory != nil) && message.AssignmentUpdate == nil && message.AssignmentDelta == nil
+		isBulk = isLarge && (message.Secret != nil || message.Relay != nil || message.Directory != nil || message.SwarmView != nil) && message.AssignmentUpdate == nil && message.AssignmentDelta == nil
 	}
 	if isBulk {
 		return priorityBulk

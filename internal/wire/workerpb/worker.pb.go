@@ -459,7 +459,8 @@ type WorkerRequest struct {
 	Agent     *AgentDescription `protobuf:"bytes,7,opt,name=agent,proto3" json:"agent,omitempty"`
 	Directory *DirectoryRequest `protobuf:"bytes,12,opt,name=directory,proto3" json:"directory,omitempty"`
 	// From feature level 5.
-	Volumes       *VolumeStatus `protobuf:"bytes,100,opt,name=volumes,proto3" json:"volumes,omitempty"`
+	Volumes       *VolumeStatus     `protobuf:"bytes,100,opt,name=volumes,proto3" json:"volumes,omitempty"`
+	SwarmView     *SwarmViewRequest `protobuf:"bytes,210,opt,name=swarm_view,json=swarmView,proto3" json:"swarm_view,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -553,6 +554,13 @@ func (x *WorkerRequest) GetDirectory() *DirectoryRequest {
 func (x *WorkerRequest) GetVolumes() *VolumeStatus {
 	if x != nil {
 		return x.Volumes
+	}
+	return nil
+}
+
+func (x *WorkerRequest) GetSwarmView() *SwarmViewRequest {
+	if x != nil {
+		return x.SwarmView
 	}
 	return nil
 }
@@ -747,7 +755,8 @@ type WorkerResponse struct {
 	StartedTaskIds []uint64         `protobuf:"varint,9,rep,packed,name=started_task_ids,json=startedTaskIds,proto3" json:"started_task_ids,omitempty"`
 	Directory      *DirectoryUpdate `protobuf:"bytes,12,opt,name=directory,proto3" json:"directory,omitempty"`
 	// If not zero, an operator waits for the worker to open an Exec stream to this manager, with this ID.
-	ExecOfferId   uint64 `protobuf:"fixed64,190,opt,name=exec_offer_id,json=execOfferId,proto3" json:"exec_offer_id,omitempty"`
+	ExecOfferId   uint64             `protobuf:"fixed64,190,opt,name=exec_offer_id,json=execOfferId,proto3" json:"exec_offer_id,omitempty"`
+	SwarmView     *SwarmViewResponse `protobuf:"bytes,210,opt,name=swarm_view,json=swarmView,proto3" json:"swarm_view,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -857,6 +866,13 @@ func (x *WorkerResponse) GetExecOfferId() uint64 {
 		return x.ExecOfferId
 	}
 	return 0
+}
+
+func (x *WorkerResponse) GetSwarmView() *SwarmViewResponse {
+	if x != nil {
+		return x.SwarmView
+	}
+	return nil
 }
 
 // Heartbeat shows that the worker is up, and asks for a lease.
@@ -1353,7 +1369,7 @@ var File_internal_wire_workerpb_worker_proto protoreflect.FileDescriptor
 const file_internal_wire_workerpb_worker_proto_rawDesc = "" +
 	"\n" +
 	"#internal/wire/workerpb/worker.proto\x12\n" +
-	"quorate.v1\x1a\x15api/certificate.proto\x1a\x10api/client.proto\x1a\x11api/network.proto\x1a\x0eapi/spec.proto\x1a\x10api/volume.proto\x1a!internal/wire/statepb/block.proto\x1a\"internal/wire/statepb/volume.proto\x1a&internal/wire/workerpb/directory.proto\"\xbd\x02\n" +
+	"quorate.v1\x1a\x15api/certificate.proto\x1a\x10api/client.proto\x1a\x11api/network.proto\x1a\x0eapi/spec.proto\x1a\x10api/volume.proto\x1a!internal/wire/statepb/block.proto\x1a\"internal/wire/statepb/volume.proto\x1a&internal/wire/workerpb/directory.proto\x1a'internal/wire/workerpb/swarm_view.proto\"\xbd\x02\n" +
 	"\n" +
 	"Assignment\x12\x1d\n" +
 	"\n" +
@@ -1395,7 +1411,7 @@ const file_internal_wire_workerpb_worker_proto_rawDesc = "" +
 	"\n" +
 	"signatures\x18\x04 \x03(\v2\x15.quorate.v1.SignatureR\n" +
 	"signatures\x12\x14\n" +
-	"\x05specs\x18\x05 \x03(\fR\x05specs\"\xdb\x03\n" +
+	"\x05specs\x18\x05 \x03(\fR\x05specs\"\x99\x04\n" +
 	"\rWorkerRequest\x123\n" +
 	"\theartbeat\x18\x01 \x01(\v2\x15.quorate.v1.HeartbeatR\theartbeat\x120\n" +
 	"\x06status\x18\x02 \x01(\v2\x18.quorate.v1.WorkerStatusR\x06status\x121\n" +
@@ -1406,7 +1422,9 @@ const file_internal_wire_workerpb_worker_proto_rawDesc = "" +
 	"probeReply\x122\n" +
 	"\x05agent\x18\a \x01(\v2\x1c.quorate.v1.AgentDescriptionR\x05agent\x12:\n" +
 	"\tdirectory\x18\f \x01(\v2\x1c.quorate.v1.DirectoryRequestR\tdirectory\x122\n" +
-	"\avolumes\x18d \x01(\v2\x18.quorate.v1.VolumeStatusR\avolumes\"\xa2\x01\n" +
+	"\avolumes\x18d \x01(\v2\x18.quorate.v1.VolumeStatusR\avolumes\x12<\n" +
+	"\n" +
+	"swarm_view\x18\xd2\x01 \x01(\v2\x1c.quorate.v1.SwarmViewRequestR\tswarmView\"\xa2\x01\n" +
 	"\fVolumeStatus\x123\n" +
 	"\x05store\x18\x01 \x01(\v2\x1d.quorate.v1.VolumeStoreStatusR\x05store\x12)\n" +
 	"\x10possession_proof\x18\x02 \x01(\fR\x0fpossessionProof\x122\n" +
@@ -1424,7 +1442,7 @@ const file_internal_wire_workerpb_worker_proto_rawDesc = "" +
 	"\farchitecture\x18\a \x01(\tR\farchitecture\x12!\n" +
 	"\fis_displaced\x18\b \x01(\bR\visDisplacedB\n" +
 	"\n" +
-	"\b_runtime\"\xbd\x04\n" +
+	"\b_runtime\"\xfc\x04\n" +
 	"\x0eWorkerResponse\x128\n" +
 	"\theartbeat\x18\x01 \x01(\v2\x1a.quorate.v1.HeartbeatReplyR\theartbeat\x12I\n" +
 	"\x11assignment_update\x18\x02 \x01(\v2\x1c.quorate.v1.AssignmentUpdateR\x10assignmentUpdate\x12/\n" +
@@ -1436,7 +1454,9 @@ const file_internal_wire_workerpb_worker_proto_rawDesc = "" +
 	"\x12is_duplicate_agent\x18\b \x01(\bR\x10isDuplicateAgent\x12(\n" +
 	"\x10started_task_ids\x18\t \x03(\x04R\x0estartedTaskIds\x129\n" +
 	"\tdirectory\x18\f \x01(\v2\x1b.quorate.v1.DirectoryUpdateR\tdirectory\x12#\n" +
-	"\rexec_offer_id\x18\xbe\x01 \x01(\x06R\vexecOfferId\"\xcc\x02\n" +
+	"\rexec_offer_id\x18\xbe\x01 \x01(\x06R\vexecOfferId\x12=\n" +
+	"\n" +
+	"swarm_view\x18\xd2\x01 \x01(\v2\x1d.quorate.v1.SwarmViewResponseR\tswarmView\"\xcc\x02\n" +
 	"\tHeartbeat\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x12\n" +
 	"\x04read\x18\x02 \x01(\bR\x04read\x12$\n" +
@@ -1512,15 +1532,17 @@ var file_internal_wire_workerpb_worker_proto_goTypes = []any{
 	(*api.Signature)(nil),            // 19: quorate.v1.Signature
 	(*api.RelayMessage)(nil),         // 20: quorate.v1.RelayMessage
 	(*DirectoryRequest)(nil),         // 21: quorate.v1.DirectoryRequest
-	(*api.VolumeStoreStatus)(nil),    // 22: quorate.v1.VolumeStoreStatus
-	(*statepb.VolumeUpdate)(nil),     // 23: quorate.v1.VolumeUpdate
-	(api.Runtime)(0),                 // 24: quorate.v1.Runtime
-	(*api.WorkerTunnel)(nil),         // 25: quorate.v1.WorkerTunnel
-	(*DirectoryUpdate)(nil),          // 26: quorate.v1.DirectoryUpdate
-	(*api.WorkerProblem)(nil),        // 27: quorate.v1.WorkerProblem
-	(api.TunnelKind)(0),              // 28: quorate.v1.TunnelKind
-	(*statepb.TaskStatusUpdate)(nil), // 29: quorate.v1.TaskStatusUpdate
-	(*api.SecretPayload)(nil),        // 30: quorate.v1.SecretPayload
+	(*SwarmViewRequest)(nil),         // 22: quorate.v1.SwarmViewRequest
+	(*api.VolumeStoreStatus)(nil),    // 23: quorate.v1.VolumeStoreStatus
+	(*statepb.VolumeUpdate)(nil),     // 24: quorate.v1.VolumeUpdate
+	(api.Runtime)(0),                 // 25: quorate.v1.Runtime
+	(*api.WorkerTunnel)(nil),         // 26: quorate.v1.WorkerTunnel
+	(*DirectoryUpdate)(nil),          // 27: quorate.v1.DirectoryUpdate
+	(*SwarmViewResponse)(nil),        // 28: quorate.v1.SwarmViewResponse
+	(*api.WorkerProblem)(nil),        // 29: quorate.v1.WorkerProblem
+	(api.TunnelKind)(0),              // 30: quorate.v1.TunnelKind
+	(*statepb.TaskStatusUpdate)(nil), // 31: quorate.v1.TaskStatusUpdate
+	(*api.SecretPayload)(nil),        // 32: quorate.v1.SecretPayload
 }
 var file_internal_wire_workerpb_worker_proto_depIdxs = []int32{
 	1,  // 0: quorate.v1.Assignment.tasks:type_name -> quorate.v1.AssignedTask
@@ -1537,27 +1559,29 @@ var file_internal_wire_workerpb_worker_proto_depIdxs = []int32{
 	6,  // 11: quorate.v1.WorkerRequest.agent:type_name -> quorate.v1.AgentDescription
 	21, // 12: quorate.v1.WorkerRequest.directory:type_name -> quorate.v1.DirectoryRequest
 	5,  // 13: quorate.v1.WorkerRequest.volumes:type_name -> quorate.v1.VolumeStatus
-	22, // 14: quorate.v1.VolumeStatus.store:type_name -> quorate.v1.VolumeStoreStatus
-	23, // 15: quorate.v1.VolumeStatus.updates:type_name -> quorate.v1.VolumeUpdate
-	24, // 16: quorate.v1.AgentDescription.runtime:type_name -> quorate.v1.Runtime
-	25, // 17: quorate.v1.AgentDescription.tunnel:type_name -> quorate.v1.WorkerTunnel
-	9,  // 18: quorate.v1.WorkerResponse.heartbeat:type_name -> quorate.v1.HeartbeatReply
-	2,  // 19: quorate.v1.WorkerResponse.assignment_update:type_name -> quorate.v1.AssignmentUpdate
-	12, // 20: quorate.v1.WorkerResponse.secret:type_name -> quorate.v1.SecretReply
-	20, // 21: quorate.v1.WorkerResponse.relay:type_name -> quorate.v1.RelayMessage
-	13, // 22: quorate.v1.WorkerResponse.shares:type_name -> quorate.v1.PushedShare
-	3,  // 23: quorate.v1.WorkerResponse.assignment_delta:type_name -> quorate.v1.AssignmentDelta
-	26, // 24: quorate.v1.WorkerResponse.directory:type_name -> quorate.v1.DirectoryUpdate
-	27, // 25: quorate.v1.Heartbeat.problem:type_name -> quorate.v1.WorkerProblem
-	28, // 26: quorate.v1.Heartbeat.applied_tunnel:type_name -> quorate.v1.TunnelKind
-	29, // 27: quorate.v1.WorkerStatus.status_updates:type_name -> quorate.v1.TaskStatusUpdate
-	30, // 28: quorate.v1.SecretReply.payload:type_name -> quorate.v1.SecretPayload
-	30, // 29: quorate.v1.PushedShare.payload:type_name -> quorate.v1.SecretPayload
-	30, // [30:30] is the sub-list for method output_type
-	30, // [30:30] is the sub-list for method input_type
-	30, // [30:30] is the sub-list for extension type_name
-	30, // [30:30] is the sub-list for extension extendee
-	0,  // [0:30] is the sub-list for field type_name
+	22, // 14: quorate.v1.WorkerRequest.swarm_view:type_name -> quorate.v1.SwarmViewRequest
+	23, // 15: quorate.v1.VolumeStatus.store:type_name -> quorate.v1.VolumeStoreStatus
+	24, // 16: quorate.v1.VolumeStatus.updates:type_name -> quorate.v1.VolumeUpdate
+	25, // 17: quorate.v1.AgentDescription.runtime:type_name -> quorate.v1.Runtime
+	26, // 18: quorate.v1.AgentDescription.tunnel:type_name -> quorate.v1.WorkerTunnel
+	9,  // 19: quorate.v1.WorkerResponse.heartbeat:type_name -> quorate.v1.HeartbeatReply
+	2,  // 20: quorate.v1.WorkerResponse.assignment_update:type_name -> quorate.v1.AssignmentUpdate
+	12, // 21: quorate.v1.WorkerResponse.secret:type_name -> quorate.v1.SecretReply
+	20, // 22: quorate.v1.WorkerResponse.relay:type_name -> quorate.v1.RelayMessage
+	13, // 23: quorate.v1.WorkerResponse.shares:type_name -> quorate.v1.PushedShare
+	3,  // 24: quorate.v1.WorkerResponse.assignment_delta:type_name -> quorate.v1.AssignmentDelta
+	27, // 25: quorate.v1.WorkerResponse.directory:type_name -> quorate.v1.DirectoryUpdate
+	28, // 26: quorate.v1.WorkerResponse.swarm_view:type_name -> quorate.v1.SwarmViewResponse
+	29, // 27: quorate.v1.Heartbeat.problem:type_name -> quorate.v1.WorkerProblem
+	30, // 28: quorate.v1.Heartbeat.applied_tunnel:type_name -> quorate.v1.TunnelKind
+	31, // 29: quorate.v1.WorkerStatus.status_updates:type_name -> quorate.v1.TaskStatusUpdate
+	32, // 30: quorate.v1.SecretReply.payload:type_name -> quorate.v1.SecretPayload
+	32, // 31: quorate.v1.PushedShare.payload:type_name -> quorate.v1.SecretPayload
+	32, // [32:32] is the sub-list for method output_type
+	32, // [32:32] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_workerpb_worker_proto_init() }
@@ -1566,6 +1590,7 @@ func file_internal_wire_workerpb_worker_proto_init() {
 		return
 	}
 	file_internal_wire_workerpb_directory_proto_init()
+	file_internal_wire_workerpb_swarm_view_proto_init()
 	file_internal_wire_workerpb_worker_proto_msgTypes[6].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -202,6 +202,7 @@ func (m *WorkerRequest) CloneVT() *WorkerRequest {
 	r.Agent = m.Agent.CloneVT()
 	r.Directory = m.Directory.CloneVT()
 	r.Volumes = m.Volumes.CloneVT()
+	r.SwarmView = m.SwarmView.CloneVT()
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -283,6 +284,7 @@ func (m *WorkerResponse) CloneVT() *WorkerResponse {
 	r.IsDuplicateAgent = m.IsDuplicateAgent
 	r.Directory = m.Directory.CloneVT()
 	r.ExecOfferId = m.ExecOfferId
+	r.SwarmView = m.SwarmView.CloneVT()
 	if rhs := m.Shares; rhs != nil {
 		tmpContainer := make([]*PushedShare, len(rhs))
 		for k, v := range rhs {
@@ -720,6 +722,9 @@ func (this *WorkerRequest) EqualVT(that *WorkerRequest) bool {
 	if !this.Volumes.EqualVT(that.Volumes) {
 		return false
 	}
+	if !this.SwarmView.EqualVT(that.SwarmView) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -866,6 +871,9 @@ func (this *WorkerResponse) EqualVT(that *WorkerResponse) bool {
 		return false
 	}
 	if this.ExecOfferId != that.ExecOfferId {
+		return false
+	}
+	if !this.SwarmView.EqualVT(that.SwarmView) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1519,6 +1527,18 @@ func (m *WorkerRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SwarmView != nil {
+		size, err := m.SwarmView.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0xd
+		i--
+		dAtA[i] = 0x92
+	}
 	if m.Volumes != nil {
 		size, err := m.Volumes.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -1789,6 +1809,18 @@ func (m *WorkerResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.SwarmView != nil {
+		size, err := m.SwarmView.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0xd
+		i--
+		dAtA[i] = 0x92
 	}
 	if m.ExecOfferId != 0 {
 		i -= 8
@@ -2541,6 +2573,10 @@ func (m *WorkerRequest) SizeVT() (n int) {
 		l = m.Volumes.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.SwarmView != nil {
+		l = m.SwarmView.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2657,6 +2693,10 @@ func (m *WorkerResponse) SizeVT() (n int) {
 	}
 	if m.ExecOfferId != 0 {
 		n += 10
+	}
+	if m.SwarmView != nil {
+		l = m.SwarmView.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4201,6 +4241,42 @@ func (m *WorkerRequest) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 210:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SwarmView", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.SwarmView == nil {
+				m.SwarmView = &SwarmViewRequest{}
+			}
+			if err := m.SwarmView.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5012,6 +5088,42 @@ func (m *WorkerResponse) UnmarshalVT(dAtA []byte) error {
 			}
 			m.ExecOfferId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 210:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SwarmView", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.SwarmView == nil {
+				m.SwarmView = &SwarmViewResponse{}
+			}
+			if err := m.SwarmView.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -35,6 +35,8 @@ func (e *Editor) defineContainerFlags() {
 	defineSetting(e, flagvalue.String, "hostname", "the container's host name", func(c container) *string { return &c.Hostname })
 	defineSetting(e, flagvalue.Switch, "read-only", "mount the root file system read-only", func(c container) *bool { return &c.ReadOnly })
 	defineSetting(e, flagvalue.Switch, "init", "run an init process as PID 1", func(c container) *bool { return &c.Init })
+	defineSetting(e, flagvalue.Switch, "swarm-api", "mount /run/quorate/docker.sock, a read-only part of Swarm's API; it needs a grant",
+		func(c container) *bool { return &c.SwarmApi })
 	defineSetting(e, flagvalue.Switch, "tty,t", "allocate a pseudo-terminal", func(c container) *bool { return &c.Tty })
 	defineSetting(e, flagvalue.CPUs, "limit-cpu", "most CPUs of each task; 0 means no limit", func(c container) *uint32 { return &c.CpuLimitMillis })
 	defineSetting(e, byteSizeValue, "limit-memory", "most memory of each task; 0 means no limit", func(c container) *uint64 { return &c.MemoryLimitBytes })

@@ -72,9 +72,10 @@ func (d *Driver) planAttachment(request driver.Task) (*overlay.Attachment, error
 		return nil, err
 	}
 	attachment := &overlay.Attachment{
-		Address:    overlay.ConvertAddress(request.Address),
-		IsInternal: len(spec.Networks) > 0,
-		Service:    request.Service,
+		Address:     overlay.ConvertAddress(request.Address),
+		IsInternal:  len(spec.Networks) > 0,
+		Service:     request.Service,
+		HasSwarmAPI: spec.GetContainer().GetSwarmApi(),
 	}
 	for _, attached := range spec.Networks {
 		attachment.Networks = append(attachment.Networks, attached.Name)
@@ -114,7 +115,7 @@ func (d *Driver) attachTask(ctx context.Context, t *task, options *client.Contai
 	config.Labels[addressLabel] = t.Attachment.Address.String()
 	host.NetworkMode, host.PortBindings = network.NetworkNone, nil
 	t.command.routerVersion = d.router.AddTask(t.ID, t.Attachment)
-	return nil
+	return d.mountSwarmSocket(t, host)
 }
 
 // registerHostTask lets the router tell the listeners of t from the machine's, if t has no attachment.

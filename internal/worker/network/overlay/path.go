@@ -132,6 +132,7 @@ func (d *dataPath) applyInputs(changes inputs) {
 		d.unansweredSenders[id] = time.Now()
 	}
 	d.planner.setTasks(changes.tasks)
+	d.planSwarmViews(changes.tasks)
 	if len(changes.tasks) > 0 || d.peers.hasChanged {
 		d.planOwnSubnets()
 	}

@@ -309,7 +309,7 @@ func (p *planner) planNetworks(networks map[string]networkState) {
 // countMemberships returns the largest number of networks of a local task.
 func (p *planner) countMemberships() (count int) {
 	for _, task := range p.tasks {
-		count = max(count, len(task.Networks))
+		count = max(count, task.countMemberships())
 	}
 	return count
 }

@@ -39,6 +39,8 @@ type Attachment struct {
 	HasNextDNSServer bool         `json:"has_own_dns_servers,omitempty"`
 	// Sysctls holds the settings of the task's interface, by their paths under /proc/sys/net.
 	Sysctls map[string]string `json:"sysctls,omitempty"`
+	// HasSwarmAPI is ContainerSpec.SwarmApi.
+	HasSwarmAPI bool `json:"has_swarm_api,omitempty"`
 	// Service is the name of the task's service, which the label has elsewhere.
 	Service string `json:"-"`
 }
@@ -76,6 +78,7 @@ type Router struct {
 	changed, selectionsChanged wait.Signal
 	// hasNewRouteSelection follows the introduction of an unknown worker.
 	hasNewRouteSelection wait.Signal
+	swarmSockets         swarmSockets
 
 	// pathMutex guards path. It is taken before mutex.
 	pathMutex sync.Mutex
@@ -128,7 +131,7 @@ func Open(config Config) (*Router, error) {
 		site: s, changed: wait.NewSignal(), selectionsChanged: wait.NewSignal(), hasNewRouteSelection: wait.NewSignal(),
 		tasks: map[uint64]*localTask{}, pending: newInputs(certificate.PublicKey{}), routeTable: loadRouteTable(s),
 	}
-	r.path = newDataPath(s)
+	r.path, r.swarmSockets.added = newDataPath(s), wait.NewSignal()
 	r.path.introducer.header, r.path.introducer.receive = computeIntroductionHeader(r.GetTunnel().PublicKey), r.receiveIntroduction
 	return r, nil
 }

@@ -24,7 +24,7 @@ func NewGrantCommand(a *app.App) *cobra.Command {
 		Long: "Grant permissions to a service, which need not exist yet. Every operator who may deploy that service can use them.\n" +
 			"A permission is privileged, host-network, host-pid, host-ipc, capability:NAME, bind:PATH, bind-read-only:PATH,\n" +
 			"bind-host-control:PATH, external-volume:NAME, volume-driver:NAME, sysctl:NAME, ulimit:NAME, port:NUMBER[/udp], long-stop,\n" +
-			"device:PATH or priority:high.\n" +
+			"device:PATH, swarm-api or priority:high.\n" +
 			"A read-only mount in /proc, /run or /dev/shm, or of a .sock file, needs bind-host-control:PATH.",
 		Example: "  quorate grant add monitoring_exporter bind-host-control:/proc host-pid",
 		RunE: a.WithConnection(func(ctx context.Context, conn *app.Connection, arguments []string) error {
