@@ -9,10 +9,13 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
+	"strings"
 	"sync"
 	"time"
 
+	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/internal/async/wait"
+	"github.com/quorate/quorate/internal/wire/directory"
 	"github.com/quorate/quorate/internal/wire/workerpb"
 	"github.com/quorate/quorate/internal/worker/network/nftables"
 	"github.com/quorate/quorate/internal/worker/network/swarmapi"
@@ -43,8 +46,8 @@ func (r *Router) OpenSwarmSocket(taskID uint64) (string, error) {
 	r.swarmSockets.mutex.Lock()
 	defer r.swarmSockets.mutex.Unlock()
 	defer r.swarmSockets.added.Notify()
-	directory := r.site.getSwarmDirectory(taskID)
-	return directory.GetMountSource(), directory.EnsureServer()
+	files := r.site.getSwarmDirectory(taskID)
+	return files.GetMountSource(), files.EnsureServer()
 }
 
 func (r *Router) listSwarmTasks() (taskIDs []uint64) {
@@ -118,10 +121,29 @@ func (d *dataPath) planSwarmViews(changes map[uint64]*localTask) {
 		switch view, err := d.site.getSwarmDirectory(taskID).LoadView(); {
 		case err == nil:
 			d.planner.planSwarmView(taskID, task, view)
+			d.requestBalancedServices(view)
 		case !errors.Is(err, fs.ErrNotExist):
 			d.site.Logger.Warn("cannot read the stored view of the Swarm API", "task", taskID, "error", err)
 		}
 	}
+}
+
+// requestBalancedServices follows the services to whose virtual addresses Traefik connects. On a large network, the router
+// otherwise translates only the addresses of names that a task has resolved.
+func (d *dataPath) requestBalancedServices(view *workerpb.SwarmView) {
+	for _, service := range view.Services {
+		if slices.ContainsFunc(service.Labels, selectsVirtualAddress) {
+			for _, network := range service.Networks {
+				// After a failure, the next change of the view repeats the request.
+				_, _ = d.site.getResolver().AddRequest(directory.Selection{Scope: network, Name: strings.ToLower(service.Name)})
+			}
+		}
+	}
+}
+
+func selectsVirtualAddress(label *api.Label) bool {
+	isEnabled, _ := strconv.ParseBool(label.Value)
+	return isEnabled && (strings.EqualFold(label.Key, "traefik.swarm.lbswarm") || strings.EqualFold(label.Key, "traefik.docker.lbswarm"))
 }
 
 func (p *planner) planSwarmView(taskID uint64, task *localTask, view *workerpb.SwarmView) {

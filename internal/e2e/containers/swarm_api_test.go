@@ -1,0 +1,234 @@
+package containers
+
+import (
+	"context"
+	"crypto/tls"
+	"flag"
+	"fmt"
+	"io"
+	"io/fs"
+	"net"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strconv"
+	"strings"
+	"sync"
+	"testing"
+	"testing/fstest"
+	"time"
+
+	v1 "github.com/google/go-containerregistry/pkg/v1"
+	"github.com/samber/lo"
+	"github.com/stretchr/testify/require"
+
+	"github.com/quorate/quorate/internal/verify/dockertest"
+	"github.com/quorate/quorate/internal/verify/prerequisite"
+	"github.com/quorate/quorate/internal/verify/testcluster"
+	"github.com/quorate/quorate/internal/worker/network/swarmapi"
+)
+
+var (
+	traefikPath         = flag.String("traefik", "", "path of a Traefik 3.6 executable, with which to test docs/traefik.md")
+	scrapedReplicaCount = flag.Int("scraped-replicas", 66, "replicas that Prometheus scrapes; the directory has at most 64 of them")
+
+	libraryPattern    = regexp.MustCompile(`(/\S+) \(0x`)
+	shellBlockPattern = regexp.MustCompile("(?ms)^```sh\n(.*?)\n```$")
+)
+
+// pushHostPrograms pushes an image with programs of this machine in /bin, and with their libraries. The first is the entrypoint.
+func (f *fixture) pushHostPrograms(nameAndTag string, config v1.Config, files fstest.MapFS, programs ...string) {
+	for _, program := range programs {
+		files["bin/"+filepath.Base(program)] = &fstest.MapFile{Data: lo.Must(os.ReadFile(program)), Mode: 0o755}
+		// ldd fails for a statically linked program.
+		libraries, _ := exec.Command("ldd", program).Output()
+		for _, match := range libraryPattern.FindAllStringSubmatch(string(libraries), -1) {
+			files[match[1][1:]] = &fstest.MapFile{Data: lo.Must(os.ReadFile(match[1])), Mode: 0o755}
+		}
+	}
+	config.Entrypoint = []string{"/bin/" + filepath.Base(programs[0])}
+	_, err := f.registry.PushImage(nameAndTag, lo.Must(dockertest.BuildImage(files, config)))
+	require.NoError(f.t, err)
+}
+
+// runGuide is runPage for a page whose images the caller has pushed, with replacements in its stack files. It returns the command
+// of the page's shell block, which succeeds only after a while.
+func (f *fixture) runGuide(name string, replacements ...string) string {
+	page := string(lo.Must(os.ReadFile("../../../docs/" + name)))
+	for _, block := range blockPattern.FindAllStringSubmatch(page, -1) {
+		if block[1] == "console" {
+			pageRunner{fixture: f}.runConsoleBlock(block[2])
+			continue
+		}
+		comment, _, _ := strings.Cut(block[2], "\n")
+		f.writeFile(strings.TrimPrefix(comment, "# "), strings.NewReplacer(append(replacements, "image: ", "image: REGISTRY/")...).Replace(block[2]))
+	}
+	return shellBlockPattern.FindStringSubmatch(page)[1]
+}
+
+// findTask returns the machine of the only task of service, and the path under which its file system is visible.
+func findTask(machines []*machine, service string) (_ *machine, network containerNetwork, root string) {
+	for _, m := range machines {
+		if networks := listContainerNetworks(m.engine, service); len(networks) > 0 {
+			return m, networks[0], strings.TrimSuffix(networks[0].namespace, "ns/net") + "root"
+		}
+	}
+	panic("no machine runs " + service)
+}
+
+// readSwarmAPI returns a response from the socket of the container with root, and the age of its view.
+func readSwarmAPI(t testing.TB, root, path string) (body string, age int) {
+	httpClient := &http.Client{Transport: &http.Transport{DisableKeepAlives: true, DialContext: func(context.Context, string, string) (net.Conn, error) {
+		return net.Dial("unix", root+"/run/quorate/docker.sock")
+	}}}
+	response, err := httpClient.Get("http://docker" + path)
+	require.NoError(t, err)
+	defer response.Body.Close()
+	require.Equal(t, http.StatusOK, response.StatusCode)
+	return string(lo.Must(io.ReadAll(response.Body))), lo.Must(strconv.Atoi(response.Header.Get(swarmapi.AgeHeader)))
+}
+
+// loseQuorumAndRestartAgent returns once the new agent has written the router's table, and the view of the container with root is old.
+func loseQuorumAndRestartAgent(cluster *testcluster.Cluster, m *machine, root string) {
+	for _, manager := range cluster.Managers[:2] {
+		manager.Stop()
+	}
+	m.killAgent()
+	readSwarmAPI(m.t, root, "/tasks")
+	router := m.getRuntimePath("router")
+	m.expectScript(router, "nft flush set ip quorate peers")
+	m.startAgent()
+	m.waitUntil("the repair of the table", func() bool {
+		return strings.Contains(m.expectScript(router, "nft list set ip quorate peers"), "elements")
+	})
+	m.waitUntil("an old view", func() bool {
+		return lo.T2(readSwarmAPI(m.t, root, "/tasks")).B > 2*int(swarmapi.PollInterval.Seconds())
+	})
+}
+
+func TestPrometheusScrapesEveryReplicaAlsoWithoutAQuorum(t *testing.T) {
+	t.Parallel()
+	programs := []string{prerequisite.RequireProgram(t, "prometheus"), prerequisite.RequireProgram(t, "promtool")}
+	f, cluster, machines := startMachines(t, 2, testcluster.Options{})
+	f.pushHostPrograms("prom/prometheus:v2.42.0",
+		v1.Config{User: "65534", Cmd: []string{"--config.file=/etc/prometheus/prometheus.yml", "--storage.tsdb.path=/prometheus"}},
+		fstest.MapFS{"prometheus": {Mode: fs.ModeDir | 0o777}}, programs...)
+	// Each task then exports its ID as this metric.
+	f.pushImage("example/api:1", "task_id")
+	f.expectFailure("service create --name spy --network monitoring --swarm-api REGISTRY/example/api:1", "grant add spy swarm-api")
+	command := f.runGuide("monitoring.md", "15s", "1s",
+		"replicas: 3", fmt.Sprint("replicas: ", *scrapedReplicaCount),
+		"    deploy:", "    environment: {PASSWORD: hunter2}\n    deploy:")
+	f.waitUntil("a series for each replica", func() bool {
+		output, _ := f.runCommand(strings.TrimPrefix(command, "quorate "))
+		return len(regexp.MustCompile(`service="shop_api", slot="\d+", worker="worker\d"} => 1 `).FindAllString(output, -1)) == *scrapedReplicaCount
+	})
+
+	m, network, root := findTask(machines, "monitoring_prometheus")
+	for _, path := range []string{"/services", "/tasks", "/networks", "/nodes"} {
+		body, _ := readSwarmAPI(t, root, path)
+		require.NotContains(t, body, "hunter2")
+		require.NotContains(t, body, "scrape_configs")
+	}
+	loseQuorumAndRestartAgent(cluster, m, root)
+	// Prometheus keeps its connections, so new ones show what the router permits.
+	for _, other := range machines {
+		for _, target := range listContainerNetworks(other.engine, "shop_api") {
+			f.waitUntil("a connection to "+target.address, func() bool { return canConnect(network.namespace, target.address+":80") })
+		}
+	}
+	query := fmt.Sprintf("promtool query instant http://127.0.0.1:9090 'count(timestamp(task_id) > %d)'", time.Now().Unix()+1)
+	f.waitUntil("new samples of each replica", func() bool {
+		return strings.Contains(f.expectScript(network.namespace, query), fmt.Sprintf("=> %d @", *scrapedReplicaCount))
+	})
+}
+
+// fetchThroughProxy returns the body of a successful response for host, from the proxy at address.
+func fetchThroughProxy(address, host string) (string, error) {
+	// Traefik's default certificate is self-signed.
+	transport := &http.Transport{DisableKeepAlives: true, TLSClientConfig: &tls.Config{ServerName: host, InsecureSkipVerify: true}} //nolint:gosec
+	request := lo.Must(http.NewRequest(http.MethodGet, "https://"+address, nil))
+	request.Host = host
+	response, err := (&http.Client{Transport: transport, Timeout: 10 * time.Second}).Do(request)
+	if err != nil {
+		return "", err
+	}
+	defer response.Body.Close()
+	body, err := io.ReadAll(response.Body)
+	if response.StatusCode != http.StatusOK {
+		return "", fmt.Errorf("%s: %s", response.Status, body)
+	}
+	return string(body), err
+}
+
+func TestTraefikRoutesThroughAnUpdateAndAnOutage(t *testing.T) {
+	if *traefikPath == "" {
+		t.Skip("needs -traefik: see docs/internals/swarm-api.md")
+	}
+	t.Parallel()
+	f, cluster, machines := startMachines(t, 2, testcluster.Options{})
+	f.pushHostPrograms("traefik:v3.6", v1.Config{}, fstest.MapFS{}, *traefikPath)
+	f.pushImage("example/shop:1", "first")
+	f.pushImage("example/shop:2", "second")
+	command := f.runGuide("traefik.md", "refreshseconds=15", "refreshseconds=1\n      - --global.checknewversion=false")
+	f.waitUntil("the route", func() bool {
+		output, err := runScript(outsideNamespace, "WORKER="+machines[0].address+"; "+command)
+		return err == nil && strings.Contains(output, "first ")
+	})
+	waitForResponse := func(host, prefix string) {
+		t.Helper()
+		f.waitUntil(prefix+" from "+host, func() bool { return strings.HasPrefix(lo.T2(fetchThroughProxy(machines[1].address, host)).A, prefix) })
+	}
+	waitForResponse("shop.example.com", "first ")
+
+	ctx, stopRequests := context.WithCancel(t.Context())
+	defer stopRequests()
+	var requests sync.WaitGroup
+	var failures []error
+	requestCount := 0
+	requests.Go(func() {
+		for ; ctx.Err() == nil; time.Sleep(10 * time.Millisecond) {
+			if _, err := fetchThroughProxy(machines[1].address, "shop.example.com"); err != nil {
+				failures = append(failures, err)
+			}
+			requestCount++
+		}
+	})
+	f.expectSuccess("service update --image REGISTRY/example/shop:2 shop_web", "")
+	stopRequests()
+	requests.Wait()
+	require.Empty(t, failures, "of %d requests", requestCount)
+	t.Logf("%d requests during the update", requestCount)
+	waitForResponse("shop.example.com", "second ")
+
+	// With more than 256 names, a worker follows only the services that it needs.
+	for index := range 5 {
+		aliases := lo.Times(60, func(alias int) string { return fmt.Sprintf(",alias=name-%d-%d", index, alias) })
+		f.expectSuccess(fmt.Sprintf("service create --name idle%d --replicas 0 --network name=public%s REGISTRY/example/shop:1", index, strings.Join(aliases, "")), "")
+	}
+	hosts := map[string]bool{"direct": false, "balanced": true}
+	for name, usesVirtualAddress := range hosts {
+		f.expectSuccess(fmt.Sprintf("service create --name %[1]s --network public --replicas 2 --env RESPONSE=%[1]s --label traefik.enable=true "+
+			"--label traefik.http.routers.%[1]s.rule=Host(`%[1]s.example.com`) --label traefik.http.services.%[1]s.loadbalancer.server.port=80 "+
+			"--label traefik.swarm.lbswarm=%[2]t REGISTRY/example/shop:1", name, usesVirtualAddress), "")
+		waitForResponse(name+".example.com", name)
+	}
+
+	m, _, root := findTask(machines, "proxy_traefik")
+	loseQuorumAndRestartAgent(cluster, m, root)
+	for host, prefix := range map[string]string{"shop": "second ", "direct": "direct ", "balanced": "balanced "} {
+		body, err := fetchThroughProxy(m.address, host+".example.com")
+		require.NoError(t, err)
+		require.True(t, strings.HasPrefix(body, prefix), "the response for %s is %q", host, body)
+	}
+
+	// The server of a task ends with it.
+	for _, manager := range cluster.Managers[:2] {
+		manager.Start()
+	}
+	f.waitForOutput("node ls", "worker1")
+	f.expectSuccess("stack rm proxy", "")
+	f.waitUntil("the removal of the socket", func() bool { return len(lo.Must(os.ReadDir(m.getRuntimePath("swarm-api")))) == 0 })
+}
