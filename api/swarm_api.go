@@ -5,3 +5,6 @@ const (
 	SwarmAPIDirectory  = "/run/quorate"
 	SwarmAPISocketName = "docker.sock"
 )
+
+// SwarmAPIFeatureLevel is the first feature level with ContainerSpec.SwarmApi.
+const SwarmAPIFeatureLevel = 5

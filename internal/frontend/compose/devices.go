@@ -79,5 +79,8 @@ func CheckFeatureLevel(service *api.ServiceSpec, cluster *api.ClusterInfo) error
 	if service.GetSchedule() != nil && cluster.GetFeatureLevel() < api.JobsFeatureLevel {
 		err = fmt.Errorf("service %q: a schedule needs `quorate feature-level %d`", service.Name, api.JobsFeatureLevel)
 	}
+	if task.GetContainer().GetSwarmApi() && cluster.GetFeatureLevel() < api.SwarmAPIFeatureLevel {
+		err = fmt.Errorf("service %q: the Swarm API needs `quorate feature-level %d`", service.Name, api.SwarmAPIFeatureLevel)
+	}
 	return cmp.Or(CheckMountKeys(service, cluster), err)
 }
