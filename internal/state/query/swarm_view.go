@@ -153,6 +153,7 @@ func (b *SwarmViewBuilder) updateMembers(q *Reader) (hasChanged bool) {
 
 // mergeSwarmMembers takes one member for each name, and returns one for each service, sorted by ID.
 func mergeSwarmMembers(members []swarmMember) []swarmMember {
+	// This is a total order: members with the same ID and network are equal.
 	slices.SortFunc(members, func(a, b swarmMember) int {
 		if a.serviceID != b.serviceID {
 			return cmp.Compare(a.serviceID, b.serviceID)
