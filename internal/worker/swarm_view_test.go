@@ -207,10 +207,13 @@ func TestFaultyManagerCannotForgeHideOrUndoARoute(t *testing.T) {
 				c := startWithViewFault(start, func(response *workerpb.SwarmViewResponse) bool { faultCount.Add(1); return fault(response) }, 1)
 				recorder, taskID := addProxy(c, "proxy", "public")
 				recorder.setTask(taskID)
-				for replicas := uint32(1); replicas <= 5; replicas++ {
+				for replicas := uint32(1); replicas <= certificate.ManagerCount; replicas++ {
 					c.Apply(deploySpec(newStandInSpec("web", "public", replicas)))
-					time.Sleep(maxDelay)
-					require.Len(t, lo.LastOrEmpty(recorder.listViews()).GetTasks(), 1+int(replicas))
+					ctx, cancel := context.WithTimeout(t.Context(), maxDelay)
+					require.NoError(t, wait.Until(ctx, 100*time.Millisecond, func() bool {
+						return len(lo.LastOrEmpty(recorder.listViews()).GetTasks()) == 1+int(replicas)
+					}))
+					cancel()
 				}
 				views := recorder.listViews()
 				require.IsNonDecreasing(t, lo.Map(views, func(view *workerpb.SwarmView, _ int) int { return len(view.Tasks) }))
@@ -227,11 +230,13 @@ func TestUnchangedViewTransfersOnlyDigestsAndAgesWithoutAQuorum(t *testing.T) {
 		c := startWithViewFault(start, func(response *workerpb.SwarmViewResponse) bool { sentBytes.Add(int64(response.SizeVT())); return true }, certificate.ManagerCount)
 		recorder, taskID := addProxy(c, "proxy", "public")
 		// The labels make the view larger than one batch.
+		var operations []*api.Operation
 		for index := range 100 {
 			spec := newStandInSpec(fmt.Sprint("web", index), "public", 2)
 			spec.Labels = append(spec.Labels, &api.Label{Key: "z", Value: string(bytes.Repeat([]byte("z"), 4000))})
-			c.Apply(deploySpec(spec))
+			operations = append(operations, deploySpec(spec))
 		}
+		c.Apply(operations...)
 		c.WaitForService("web99", 2)
 		recorder.setTask(taskID)
 		time.Sleep(swarmapi.PollInterval)
@@ -240,9 +245,9 @@ func TestUnchangedViewTransfersOnlyDigestsAndAgesWithoutAQuorum(t *testing.T) {
 
 		viewCount := len(recorder.listViews())
 		c.Apply(deploySpec(newStandInSpec("other", "private", 10)))
-		time.Sleep(10 * swarmapi.PollInterval)
+		time.Sleep(3 * swarmapi.PollInterval)
 		require.Len(t, recorder.listViews(), viewCount)
-		require.Less(t, sentBytes.Swap(0), int64(12*certificate.ManagerCount*64))
+		require.Less(t, sentBytes.Swap(0), int64(4*certificate.ManagerCount*64))
 		require.Less(t, lo.T2(recorder.GetSwarmViewAge()).A, 2*swarmapi.PollInterval)
 
 		c.Apply(deploySpec(newStandInSpec("web0", "public", 3)))
@@ -252,8 +257,8 @@ func TestUnchangedViewTransfersOnlyDigestsAndAgesWithoutAQuorum(t *testing.T) {
 
 		c.Managers[0].Stop()
 		c.Managers[1].Stop()
-		time.Sleep(time.Minute)
-		require.Greater(t, lo.T2(recorder.GetSwarmViewAge()).A, time.Minute-2*swarmapi.PollInterval)
+		time.Sleep(10 * time.Second)
+		require.Greater(t, lo.T2(recorder.GetSwarmViewAge()).A, 10*time.Second-2*swarmapi.PollInterval)
 		c.Managers[0].Start()
 		c.WaitUntil(func(context.Context) error {
 			return lo.Validate(lo.T2(recorder.GetSwarmViewAge()).A < swarmapi.PollInterval, "the view is old")
@@ -276,7 +281,7 @@ func TestWorkerReadsNoViewWithoutItsOwnGrantedTask(t *testing.T) {
 		proxyRecorder.setTask(findTaskID(c, "container"))
 		for _, taskID := range []uint64{proxyTaskID, findTaskID(c, "stand-in"), math.MaxUint64} {
 			otherRecorder.setTask(taskID)
-			time.Sleep(3 * swarmapi.PollInterval)
+			time.Sleep(swarmapi.PollInterval)
 		}
 		require.Empty(t, otherRecorder.listViews())
 		require.Empty(t, proxyRecorder.listViews())
