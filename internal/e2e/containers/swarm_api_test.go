@@ -170,6 +170,7 @@ func TestTraefikRoutesThroughAnUpdateAndAnOutage(t *testing.T) {
 	t.Parallel()
 	f, cluster, machines := startMachines(t, 2, testcluster.Options{})
 	f.pushHostPrograms("traefik:v3.6", v1.Config{}, fstest.MapFS{}, *traefikPath)
+	f.expectSuccess("network update --routes on-demand", "")
 	f.pushImage("example/shop:1", "first")
 	f.pushImage("example/shop:2", "second")
 	command := f.runGuide("traefik.md", "refreshseconds=15", "refreshseconds=1\n      - --global.checknewversion=false")

@@ -65,6 +65,9 @@ type swarmWorker struct {
 	spec         *api.WorkerSpec
 	availability api.Availability
 	isDown       bool
+	// The route follows from these and from the fields above.
+	tunnel                *api.WorkerTunnel
+	hasIndexMAC, hasRoute bool
 }
 
 type swarmWorkerGroup struct {
@@ -264,7 +267,7 @@ func (b *SwarmViewBuilder) updateWorkers(q *Reader, haveServicesChanged bool) (h
 	var workers []swarmWorker
 	addWorker := func(index uint32) {
 		w := q.store.Workers.Get(index)
-		workers = append(workers, swarmWorker{index, w.Spec, w.Availability, w.Down})
+		workers = append(workers, swarmWorker{index, w.Spec, w.Availability, w.Down, w.Tunnel, w.HasIndexMAC, q.store.HasRoutesOnDemand()})
 	}
 	for groupIndex := range b.workerGroups {
 		group := &b.workerGroups[groupIndex]
@@ -281,7 +284,7 @@ func (b *SwarmViewBuilder) updateWorkers(q *Reader, haveServicesChanged bool) (h
 			}
 		}
 		if !slices.Equal(workers, group.workers) {
-			group.workers, group.part, hasChanged = slices.Clone(workers), encodeSwarmWorkers(workers), true
+			group.workers, group.part, hasChanged = slices.Clone(workers), q.encodeSwarmWorkers(workers), true
 		}
 	}
 	return hasChanged
@@ -302,12 +305,12 @@ func (b *SwarmViewBuilder) collectWorkerMasks() []uint64 {
 	return masks
 }
 
-func encodeSwarmWorkers(workers []swarmWorker) swarmPart {
+func (q *Reader) encodeSwarmWorkers(workers []swarmWorker) swarmPart {
 	content := &workerpb.SwarmView{}
 	for _, w := range workers {
 		content.Nodes = append(content.Nodes, &workerpb.SwarmNode{
 			Index: w.index, Name: w.spec.GetName(), Address: w.spec.GetAddress(), Labels: w.spec.GetLabels(),
-			Availability: w.availability, IsDown: w.isDown,
+			Availability: w.availability, IsDown: w.isDown, Route: q.store.EncodeSwarmRoute(q.store.Workers.Get(w.index)),
 		})
 	}
 	return encodeSwarmPart(content)

@@ -457,13 +457,15 @@ func (x *SwarmTask) GetState() api.TaskState {
 
 // SwarmNode is a worker that has a task of the view.
 type SwarmNode struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Index         uint32                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
-	Name          string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
-	Address       string                 `protobuf:"bytes,3,opt,name=address,proto3" json:"address,omitempty"`
-	Labels        []*api.Label           `protobuf:"bytes,4,rep,name=labels,proto3" json:"labels,omitempty"`
-	Availability  api.Availability       `protobuf:"varint,5,opt,name=availability,proto3,enum=quorate.v1.Availability" json:"availability,omitempty"`
-	IsDown        bool                   `protobuf:"varint,6,opt,name=is_down,json=isDown,proto3" json:"is_down,omitempty"`
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Index        uint32                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	Name         string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	Address      string                 `protobuf:"bytes,3,opt,name=address,proto3" json:"address,omitempty"`
+	Labels       []*api.Label           `protobuf:"bytes,4,rep,name=labels,proto3" json:"labels,omitempty"`
+	Availability api.Availability       `protobuf:"varint,5,opt,name=availability,proto3,enum=quorate.v1.Availability" json:"availability,omitempty"`
+	IsDown       bool                   `protobuf:"varint,6,opt,name=is_down,json=isDown,proto3" json:"is_down,omitempty"`
+	// An encoded DirectoryRoute, in a cluster with routes on demand.
+	Route         []byte `protobuf:"bytes,7,opt,name=route,proto3" json:"route,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -538,6 +540,13 @@ func (x *SwarmNode) GetIsDown() bool {
 		return x.IsDown
 	}
 	return false
+}
+
+func (x *SwarmNode) GetRoute() []byte {
+	if x != nil {
+		return x.Route
+	}
+	return nil
 }
 
 // SwarmViewRequest asks for the digest of a view, and optionally for its content.
@@ -757,14 +766,15 @@ const file_internal_wire_workerpb_swarm_view_proto_rawDesc = "" +
 	"\x04slot\x18\x04 \x01(\rR\x04slot\x12!\n" +
 	"\fworker_index\x18\x05 \x01(\rR\vworkerIndex\x12\x18\n" +
 	"\aaddress\x18\x06 \x01(\aR\aaddress\x12+\n" +
-	"\x05state\x18\a \x01(\x0e2\x15.quorate.v1.TaskStateR\x05state\"\xd1\x01\n" +
+	"\x05state\x18\a \x01(\x0e2\x15.quorate.v1.TaskStateR\x05state\"\xe7\x01\n" +
 	"\tSwarmNode\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x03 \x01(\tR\aaddress\x12)\n" +
 	"\x06labels\x18\x04 \x03(\v2\x11.quorate.v1.LabelR\x06labels\x12<\n" +
 	"\favailability\x18\x05 \x01(\x0e2\x18.quorate.v1.AvailabilityR\favailability\x12\x17\n" +
-	"\ais_down\x18\x06 \x01(\bR\x06isDown\"\xc0\x01\n" +
+	"\ais_down\x18\x06 \x01(\bR\x06isDown\x12\x14\n" +
+	"\x05route\x18\a \x01(\fR\x05route\"\xc0\x01\n" +
 	"\x10SwarmViewRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x17\n" +
 	"\atask_id\x18\x02 \x01(\x04R\x06taskId\x12\x16\n" +

@@ -210,6 +210,11 @@ func (m *SwarmNode) CloneVT() *SwarmNode {
 		}
 		r.Labels = tmpContainer
 	}
+	if rhs := m.Route; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.Route = tmpBytes
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -629,6 +634,9 @@ func (this *SwarmNode) EqualVT(that *SwarmNode) bool {
 		return false
 	}
 	if this.IsDown != that.IsDown {
+		return false
+	}
+	if string(this.Route) != string(that.Route) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1164,6 +1172,13 @@ func (m *SwarmNode) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.Route) > 0 {
+		i -= len(m.Route)
+		copy(dAtA[i:], m.Route)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Route)))
+		i--
+		dAtA[i] = 0x3a
+	}
 	if m.IsDown {
 		i--
 		if m.IsDown {
@@ -1580,6 +1595,10 @@ func (m *SwarmNode) SizeVT() (n int) {
 	}
 	if m.IsDown {
 		n += 2
+	}
+	l = len(m.Route)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2872,6 +2891,40 @@ func (m *SwarmNode) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsDown = bool(v != 0)
+		case 7:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Route", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Route = append(m.Route[:0], dAtA[iNdEx:postIndex]...)
+			if m.Route == nil {
+				m.Route = []byte{}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

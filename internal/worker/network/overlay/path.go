@@ -132,7 +132,7 @@ func (d *dataPath) applyInputs(changes inputs) {
 		d.unansweredSenders[id] = time.Now()
 	}
 	d.planner.setTasks(changes.tasks)
-	d.planSwarmViews(changes.tasks)
+	d.planSwarmViews(changes)
 	if len(changes.tasks) > 0 || d.peers.hasChanged {
 		d.planOwnSubnets()
 	}

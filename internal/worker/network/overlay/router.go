@@ -107,6 +107,8 @@ type Router struct {
 type inputs struct {
 	// tasks holds nil for a removed task.
 	tasks map[uint64]*localTask
+	// swarmViews holds the stored views of those tasks.
+	swarmViews map[uint64]*workerpb.SwarmView
 	// view is nil if it has not changed.
 	view      discovery.View
 	workerKey certificate.PublicKey
@@ -203,6 +205,7 @@ func (r *Router) update(ctx context.Context, isCheck bool) error {
 		r.mutex.Unlock()
 		return errors.New("the worker has not read its directory")
 	}
+	r.loadSwarmViews()
 	r.takeRouteChanges()
 	pending, version := r.pending, r.version
 	r.pending = newInputs(pending.workerKey)

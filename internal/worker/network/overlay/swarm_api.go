@@ -111,19 +111,33 @@ func (r *Router) GetSwarmViewAge() (age time.Duration, found bool) {
 	return age, found
 }
 
-// planSwarmViews reads the stored view of each changed task, so a restarted agent keeps its destinations without a quorum.
-func (d *dataPath) planSwarmViews(changes map[uint64]*localTask) {
-	for taskID, task := range changes {
-		if task == nil || !task.HasSwarmAPI {
-			d.planner.elements.replace(swarmViewOwner(taskID), nil)
-			continue
+// loadSwarmViews reads the stored view of each changed task, so a restarted agent keeps its destinations without a quorum. The caller
+// holds the mutex.
+func (r *Router) loadSwarmViews() {
+	r.pending.swarmViews = map[uint64]*workerpb.SwarmView{}
+	for taskID, task := range r.pending.tasks {
+		var routes [][]byte
+		if task != nil && task.HasSwarmAPI {
+			view, err := r.site.getSwarmDirectory(taskID).LoadView()
+			if err != nil && !errors.Is(err, fs.ErrNotExist) {
+				r.site.Logger.Warn("cannot read the stored view of the Swarm API", "task", taskID, "error", err)
+			}
+			for _, node := range view.GetNodes() {
+				routes = append(routes, node.Route)
+			}
+			r.pending.swarmViews[taskID] = view
 		}
-		switch view, err := d.site.getSwarmDirectory(taskID).LoadView(); {
-		case err == nil:
+		r.routeTable.SetSwarmRoutes(taskID, routes, time.Now())
+	}
+}
+
+func (d *dataPath) planSwarmViews(changes inputs) {
+	for taskID, task := range changes.tasks {
+		if view := changes.swarmViews[taskID]; view != nil {
 			d.planner.planSwarmView(taskID, task, view)
 			d.requestBalancedServices(view)
-		case !errors.Is(err, fs.ErrNotExist):
-			d.site.Logger.Warn("cannot read the stored view of the Swarm API", "task", taskID, "error", err)
+		} else {
+			d.planner.elements.replace(swarmViewOwner(taskID), nil)
 		}
 	}
 }

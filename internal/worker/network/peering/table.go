@@ -61,6 +61,9 @@ type Table struct {
 	// newSenders holds when each source address last introduced an unknown worker.
 	newSenders map[netip.Addr]time.Time
 
+	// swarmRoutes holds the arguments of SetSwarmRoutes.
+	swarmRoutes map[uint64][][]byte
+
 	// stored is the argument of Load, until the first view with routes on demand.
 	stored storedTable
 
@@ -71,7 +74,7 @@ type Table struct {
 // NewTable returns a table without a view.
 func NewTable() *Table {
 	return &Table{
-		listed: map[WorkerID][]listing{}, held: map[WorkerID]*heldRoute{},
+		listed: map[WorkerID][]listing{}, held: map[WorkerID]*heldRoute{}, swarmRoutes: map[uint64][][]byte{},
 		requested: map[WorkerID]time.Time{}, newSenders: map[netip.Addr]time.Time{},
 	}
 }
@@ -151,6 +154,7 @@ func (t *Table) ListRoutes() (routes []*workerpb.DirectoryRoute) {
 		candidates = append(candidates, held.versionedRoute)
 	}
 	slices.SortFunc(candidates, func(a, b versionedRoute) int { return cmp.Compare(b.version, a.version) })
+	candidates = append(candidates, t.listSwarmRoutes()...)
 	if t.ownRoute != nil {
 		candidates = slices.Insert(candidates, 0, versionedRoute{encoded: t.ownRoute})
 	}
