@@ -15,7 +15,7 @@ import { createPagedTable, createTable } from "./tables.js";
 function createRunSymbols(runs) {
   /** @type {Record<string, string>} */
   const symbols = { good: "✓", bad: "✗" };
-  return runs.length === 0 ? "" : createElement("span", "nowrap", ...runs.toReversed().map((run) => {
+  return runs.length === 0 ? "" : createElement("span", "nowrap", ...[...runs].reverse().map((run) => {
     const label = `Run ${run.number}: ${run.state.name}${run.started_at_ms ? `, started ${formatTime(run.started_at_ms)}` : ""}`;
     return setAttributes(createElement("b", run.state.tone, `${symbols[run.state.tone] ?? "…"} `), { title: label, role: "img", "aria-label": label });
   }));
