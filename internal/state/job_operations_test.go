@@ -110,3 +110,19 @@ func (g *historyGenerator) drawJobOperation(service string) *api.Operation {
 	}
 	return drawElement(g.random, deploy, deploy, buildRunJob(name), buildRunJob(service), buildSuspendJob(name), buildResumeJob(name), buildRestartTask(service, taskID))
 }
+
+// The leader of the first block after a restore pairs its own clock, just after the backup's, with that of one honest manager.
+func TestFaultyManagerRepeatsNoRunAfterARestore(t *testing.T) {
+	const faultyIndex, intervalMs = 3, 600_000
+	c := newCluster(t)
+	c.applyOperations(buildAddWorker("w1"), buildScheduledJob("backup", intervalMs))
+	backupMs := c.clockMs
+	c.restoreWithGenesisLevel(t, FeatureLevel)
+	c.clockMs = c.getService("backup").JobStatus.NextRunAtMs + intervalMs/2
+	c.executeBlock(append(c.buildReports(nil, 0), c.buildReports(&statepb.Report{ClockMs: backupMs + 1}, faultyIndex)...))
+	c.state = reloadState(t, c.state)
+	c.advanceTime(1000, 0, 1, 2)
+	require.Empty(t, c.getService("backup").JobStatus.Runs)
+	c.jumpTime(intervalMs / 2)
+	require.Len(t, c.getService("backup").JobStatus.Runs, 1)
+}

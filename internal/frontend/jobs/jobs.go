@@ -69,6 +69,10 @@ func (t *Tracker) UpdateState(now time.Time, job *api.ServiceInfo) (State, error
 	if t.runCommand != nil {
 		return t.getRunState(now, job)
 	}
+	if job.JobStatus.GetLastRun().GetState() == api.JobRunState_JOB_RUN_STATE_WAITING {
+		// The job has 0 desired tasks until the run starts, and its other counts are those of the previous run.
+		return StateStarting, nil
+	}
 	name := job.Spec.GetName()
 	// During a rollout, the counts include the outcomes of the previous revision.
 	isRolling := hasActiveRollout(job)

@@ -27,6 +27,7 @@ func TestUpdateState(t *testing.T) {
 		"one replica failed":    {[]string{"desired_tasks: 2 running_tasks: 1 failed_tasks: 1" + failure}, StateFailed},
 		"previous run complete": {[]string{"desired_tasks: 1 completed_tasks: 1 rollout_state: ROLLOUT_STATE_UPDATING"}, StateStarting},
 		"previous run failed":   {[]string{"desired_tasks: 1 failed_tasks: 1 rollout_state: ROLLOUT_STATE_UPDATING"}, StateStarting},
+		"requested run waits":   {[]string{"completed_tasks: 1 job_status {runs {state: JOB_RUN_STATE_WAITING}}"}, StateStarting},
 		"first failure":         {[]string{retrying}, StateRunning},
 		"endless failures":      {[]string{retrying, retrying}, StateFailed},
 		"long retry":            {[]string{retrying, "desired_tasks: 2 running_tasks: 1" + failure}, StateRunning},

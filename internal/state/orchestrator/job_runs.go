@@ -105,10 +105,17 @@ func explainRunObstacle(s *store.Service) string {
 		return "the job has 0 replicas"
 	case !s.IsScheduled() && (!s.HasOnlyFinishedSlots() || s.IsBetweenRuns() || s.Rollout.IsActive() && s.Rollout.Stage != store.StageMonitoring):
 		return "its tasks have not finished"
-	case s.IsScheduled() && last.IsActive() && s.Config.Spec.GetSchedule().Overlap == api.OverlapPolicy_OVERLAP_POLICY_FORBID:
-		return fmt.Sprintf("run %d is still active, and the overlap policy is forbid", last.Number)
+	case s.IsScheduled() && last.IsActive() && s.Config.Spec.GetSchedule().Overlap == api.OverlapPolicy_OVERLAP_POLICY_FORBID && !isRunSuperseded(s):
+		return fmt.Sprintf("run %d is still active, and the overlap policy is forbid; with the policy replace, the next run stops it", last.Number)
 	}
 	return ""
+}
+
+// isRunSuperseded reports whether the active run of s has an earlier revision, and no replica that runs or fits on a worker. The next
+// run overlaps with no task of it, and the deploy may have removed the cause.
+func isRunSuperseded(s *store.Service) bool {
+	pendingCount := s.GetPendingCount()
+	return len(s.Config.Retained) > 0 && pendingCount > 0 && pendingCount+s.PhaseCounts[store.PhaseFinished] == s.GetDesiredCount()
 }
 
 // requestRun makes run the newest one of s, in the state waiting. It ends the active run, if there is one.

@@ -165,6 +165,33 @@ func TestOverlapPolicyForbidSkipsARun(t *testing.T) {
 	s.requireChanges(append(s.exitTasks(0).TaskChanges[1:], s.advanceClock(testIntervalMs-maxClockStepMs)...), 0, 0, 0)
 }
 
+func TestOverlapPolicyForbidReplacesAPendingRunOfAnEarlierRevision(t *testing.T) {
+	s, job := newRegionalSimulation(t, 1), makeScheduledJob("web", 1)
+	job.Task.CpuMillis = makeWorkerSpec(0).CpuMillis + 1
+	s.deployService(job)
+	s.requireChanges(s.advanceClock(2*testIntervalMs), 0, 0, 0)
+	s.requireRuns(runRunning)
+	job.Task.CpuMillis = 0
+	s.deployService(job)
+	s.requireChanges(s.advanceClock(testIntervalMs), 1, 0, bySchedule)
+	s.requireRuns(runReplaced, runRunning)
+
+	job.Task.Image = "v2"
+	s.deployService(job)
+	s.requireChanges(s.advanceClock(testIntervalMs), 0, 0, 0)
+	s.requireRuns(runReplaced, runRunning)
+}
+
+func TestGlobalTaskThatWaitsForAnIdleJobNamesTheRemedy(t *testing.T) {
+	s, agent, job := newContainerSimulation(t, 2), makeMountingSpec("agent", 0, namedText), makeScheduledJob("web", 1)
+	agent.Global, agent.Replicas, job.Task, job.Schedule.Calendar.IntervalMs = true, nil, agent.Task.CloneVT(), 1<<31
+	s.deployTogether(agent, job)
+	s.requirePending("agent", "'quorate job run'")
+	s.requireRunJob()
+	s.runUntilSettled()
+	s.require(s.getService("agent").RunningTasks == 2, "the global service is %v", s.getService("agent"))
+}
+
 func TestOverlapPolicyReplaceWaitsForTheExit(t *testing.T) {
 	s, job := newRegionalSimulation(t, 2), makeScheduledJob("web", 1)
 	job.Schedule.Overlap, job.Update = api.OverlapPolicy_OVERLAP_POLICY_REPLACE, &api.UpdatePolicy{ProgressDeadlineMs: 23_000}
@@ -228,7 +255,8 @@ func TestRestoreSkipsTheInstantsBeforeIt(t *testing.T) {
 	s := newRegionalSimulation(t, 1)
 	s.deployService(makeScheduledJob("web", 1))
 	s.runBlock((*Orchestrator).PrepareRestore)
-	s.requireChanges(s.runStep(35_000).TaskChanges, 0, 0, 0)
+	s.timeMs += 35_000
+	s.requireChanges(s.runBlock(func(o *Orchestrator) { o.store.RecordTimeAfterRestore() }).TaskChanges, 0, 0, 0)
 	s.requireContains(s.getLastEvent().Message, "before the restore")
 	s.requireChanges(s.advanceClock(5000), 1, 0, bySchedule)
 }

@@ -90,7 +90,6 @@ func (o *Orchestrator) connectControllers() {
 func (o *Orchestrator) BeginBlock(height uint64, clusterTimeMs int64) {
 	o.store.Block.Height, o.work.initialQueueSequence = height, o.store.Queues.Sequence
 	o.work.previousClockMs, o.work.previousEvictionCredit = o.store.ClockMs, o.store.EvictionCredit
-	o.store.RecordTimeAfterRestore(clusterTimeMs)
 	if o.IsPaused() {
 		o.store.TimeMs = max(o.store.TimeMs, clusterTimeMs)
 	} else if clusterTimeMs > o.store.TimeMs {

@@ -5,6 +5,7 @@ import (
 
 	"pgregory.net/rapid"
 
+	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/internal/wire/statepb"
 )
 
@@ -31,6 +32,19 @@ func TestHistoriesWithPausesConverge(t *testing.T) {
 		for _, current := range s.fleet.store.Services.Ascend(0) {
 			s.checkConverged(current)
 			s.checkUnplacedSlots(current)
+		}
+	})
+}
+
+// A pause ignores the workers' reports of their markers, so running workers would seem to be off.
+func TestRestoreCannotBeFinishedDuringAPause(t *testing.T) {
+	s := newContainerSimulation(t, 2)
+	s.deployTogether(makeMountingSpec("db", 1, namedText))
+	s.runBlock(func(o *Orchestrator) {
+		o.Pause()
+		o.PrepareRestore()
+		for _, finish := range []*api.FinishRestore{{}, {WithoutWorkers: []string{"worker-0", "worker-1"}}} {
+			s.requireRejection(o.FinishRestore(finish), api.ResultCode_RESULT_CODE_CONFLICT, "quorate orchestration resume")
 		}
 	})
 }

@@ -214,6 +214,10 @@ func (c *taskController) holdsSuccessor(s *store.Service, predecessorID uint64, 
 	case !r.Template.IsContainer || s.GetRolloutPolicy().GetStartFirst():
 		return false
 	}
+	if !c.store.IsBelowLevel5() && r != s.Config.ParsedRevision && predecessor.Template.RunsLike(r.Template) {
+		// A restart or a move keeps an earlier revision. No rollout waits for the slot, so endHold would cancel the successor.
+		return false
+	}
 	// An update of only the placement rules takes the task to a worker that may lack the image.
 	changesWorker := !c.store.IsBelowLevel3() && c.isOutdated(s, predecessorID) && !c.isExcluded(c.store.GetWorkerOf(predecessorID), predecessor)
 	return changesWorker || !predecessor.Template.RunsLike(r.Template)

@@ -39,12 +39,15 @@ func (o *Orchestrator) RestartTask(commandID certificate.Hash, operation *api.Re
 	case !w.CanAct():
 		return reject("its worker is down or cannot stop tasks; draining the worker replaces them")
 	}
+	if o.scheduler.FindAffinity(r, t.Slot).AwaitsOthers() {
+		return reject(o.scheduler.ExplainAffinity(s, t.Slot))
+	}
 	var target *store.Worker
 	if t.IsServing() && !s.IsGlobal() && !o.tasks.mustStopFirst(s, r.Template) && !o.store.UsesData(t) {
 		target = o.scheduler.FindWorker(s, r, t.Slot)
 	}
 	if target == nil && !o.rollouts.acceptsInPlaceOf(t, r) {
-		return reject("its worker takes no new task, and no other worker can replace it; activate the worker, or drain it")
+		return reject("its worker takes no new task, and no other worker can replace it; `quorate node ls` shows whether it is drained or paused")
 	}
 
 	cause := o.acceptCommand(commandID)

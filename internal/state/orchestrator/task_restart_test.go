@@ -87,3 +87,55 @@ func TestRestartIsRejectedIfItCannotComplete(t *testing.T) {
 	_, err = s.restartTask(taskID)
 	s.requireRejection(err, conflict, "another restart")
 }
+
+// newContainerCanarySimulation has three containers on the first of two workers, of which that of slot 1 is the canary of the image v2.
+func newContainerCanarySimulation(t *testing.T) *simulation {
+	s, web := newContainerSimulation(t, 2), makeServiceSpec("web", "v1", 3)
+	web.Task.UnresolvedImage, web.Update = true, &api.UpdatePolicy{Canaries: 1}
+	s.setAvailability("worker-1", pause)
+	s.deployService(web)
+	s.runUntilSettled()
+	s.deployImage(web, "v2")
+	s.requireSettledImages(awaitingPromotion, map[string]int{"v1": 2, "v2": 1})
+	s.setAvailability("worker-1", active)
+	return s
+}
+
+func TestRestartReplacesAContainerOfAnEarlierRevision(t *testing.T) {
+	s := newContainerCanarySimulation(t)
+	oldID := s.listTasksOfImage("v1")[0].Id
+	_, err := s.restartTask(oldID)
+	s.requireNoError(err)
+	s.requireSettledImages(awaitingPromotion, map[string]int{"v1": 2, "v2": 1})
+	s.require(s.fleet.store.FindTask(oldID) == nil, "task %d remains: %v", oldID, s.listTasks("web"))
+}
+
+func TestRebalanceMovesAContainerOfAnEarlierRevision(t *testing.T) {
+	s := newContainerCanarySimulation(t)
+	// The canary, which the rebalance would move first, leaves the first worker, which is then the only one for more replicas.
+	_, err := s.restartTask(s.listTasksOfImage("v2")[0].Id)
+	s.requireNoError(err)
+	s.runUntilSettled()
+	s.setAvailability("worker-1", pause)
+	s.scaleService("web", 4)
+	s.runUntilSettled()
+	s.setAvailability("worker-1", active)
+	s.runBlock(func(o *Orchestrator) {
+		s.requireNoError(o.RebalanceService(s.nextCommandID(), &api.RebalanceService{Name: "web"}))
+	})
+	s.requireSettledImages(awaitingPromotion, map[string]int{"v1": 3, "v2": 1})
+	s.require(s.fleet.store.Workers.Get(1).AssignedCount == 2, "the rebalance has left the tasks %v", s.listAssignedTasks("web"))
+}
+
+func TestRestartIsRejectedWhileARemovedServiceMayWriteTheVolume(t *testing.T) {
+	for _, mountText := range []string{namedText, networkText} {
+		s := newContainerSimulation(t, 2)
+		s.deployTogether(makeMountingSpec("web", 1, mountText), makeMountingSpec("old", 1, mountText))
+		s.removeNamedService("old")
+		_, err := s.restartTask(s.getSlotTask("web", 1).ID)
+		s.requireRejection(err, api.ResultCode_RESULT_CODE_CONFLICT, "may still write its volumes")
+		s.runUntilSettled()
+		_, err = s.restartTask(s.getSlotTask("web", 1).ID)
+		s.requireNoError(err)
+	}
+}

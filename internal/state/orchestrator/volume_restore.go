@@ -89,6 +89,8 @@ func (o *Orchestrator) FinishRestore(operation *api.FinishRestore) error {
 	switch {
 	case catalog.GetRestoreID() == 0 || catalog.IsFinishingRestore:
 		return rejectConflict("no restore is waiting to be finished")
+	case o.IsPaused():
+		return rejectConflict("orchestration is paused, so the workers cannot report their volumes; run 'quorate orchestration resume' first")
 	case catalog.IsMigrating:
 		return rejectConflict("%s; repeat the command", catalog.ExplainFreeze())
 	}

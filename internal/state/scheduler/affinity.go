@@ -37,6 +37,11 @@ func (sc *Scheduler) FindAffinity(r *store.ParsedRevision, number uint32) Affini
 	return sc.getVolumePlacement().findAffinity(r, number)
 }
 
+// ExplainAffinity says what the volumes of the slot with number make its next task wait for.
+func (sc *Scheduler) ExplainAffinity(s *store.Service, number uint32) string {
+	return sc.getVolumePlacement().explainAffinity(s, number)
+}
+
 // ExplainPinnedTask says why the assigned task t stays on a worker that is draining or down, or returns "" if its data
 // is no reason for that.
 func (sc *Scheduler) ExplainPinnedTask(t *store.Task) string {

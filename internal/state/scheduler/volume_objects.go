@@ -165,8 +165,12 @@ func (sc objectPlacement) locateGlobalMounts(r *store.ParsedRevision, number uin
 				if stack := pending.Config.Spec.GetStack(); stack == r.Spec.GetStack() && (stack != "" || r.Bindings[index].Kind != api.VolumeKind_VOLUME_KIND_HOST_PATH) {
 					name = "service " + pending.GetName()
 				}
-				return delayAffinity("replicas are placed before global tasks, and %s still needs a worker for the source of volume %s; 'quorate service ps' says why",
-					name, mount.Volume.GetName())
+				remedy := "'quorate service ps' says why"
+				if pending.IsBetweenRuns() {
+					remedy = "it is a job that gets one in its next run, which 'quorate job run' starts"
+				}
+				return delayAffinity("replicas are placed before global tasks, and %s still needs a worker for the source of volume %s; %s",
+					name, mount.Volume.GetName(), remedy)
 			}
 		}
 	}

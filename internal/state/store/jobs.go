@@ -13,7 +13,7 @@ import (
 // MaxJobRuns is the number of runs that a job keeps.
 const MaxJobRuns = 5
 
-// unknownRestoreTime is jobIndex.RestoredAtMs until cluster time has advanced in the restored cluster.
+// unknownRestoreTime is jobIndex.RestoredAtMs until three managers of the restored cluster have reported.
 const unknownRestoreTime = -1
 
 // jobIndex orders the jobs by the cluster time at which they need a turn.
@@ -26,21 +26,22 @@ type jobIndex struct {
 
 func (j *jobIndex) fork() jobIndex { return jobIndex{RestoredAtMs: j.RestoredAtMs, due: j.due.Fork()} }
 
-// RecordRestore makes the schedules skip all instants before the next cluster time. The old cluster may have run them.
+// RecordRestore makes the schedules skip all instants before the restored cluster has a time. The old cluster may have run them.
 func (st *Store) RecordRestore() {
 	if !st.IsBelowLevel5() {
 		st.Jobs.RestoredAtMs = unknownRestoreTime
 	}
 }
 
-// RecordTimeAfterRestore takes the cluster time of each block, before st.TimeMs does.
-func (st *Store) RecordTimeAfterRestore(clusterTimeMs int64) {
-	if st.IsRestoreTimeUnknown() && clusterTimeMs > st.TimeMs {
-		st.Jobs.RestoredAtMs = clusterTimeMs
+// RecordTimeAfterRestore follows the start of each block once three managers of this cluster have reported. With only two
+// reports, a faulty manager can choose any cluster time between that of the backup and the present.
+func (st *Store) RecordTimeAfterRestore() {
+	if st.IsRestoreTimeUnknown() {
+		st.Jobs.RestoredAtMs = st.TimeMs
 	}
 }
 
-// IsRestoreTimeUnknown reports whether cluster time is still that of the backup from which the cluster was restored.
+// IsRestoreTimeUnknown reports whether cluster time may still be earlier than the restore of the cluster.
 func (st *Store) IsRestoreTimeUnknown() bool { return st.Jobs.RestoredAtMs == unknownRestoreTime }
 
 // FindDueJob returns the job that has needed a turn for the longest time.

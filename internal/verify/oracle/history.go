@@ -3,6 +3,7 @@ package oracle
 import (
 	"bytes"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"runtime/debug"
 	"slices"
@@ -18,6 +19,8 @@ const (
 	WithRaise
 	// AtLevel4 judges a cluster that stays at level 4 by the promises of level 5.
 	AtLevel4
+	// WithControls is AtLevel5 with restarts of tasks, pauses, restores of removed services and runs of jobs.
+	WithControls
 )
 
 // profile holds the choices that apply to a whole history. A narrow profile makes its few objects interact often.
@@ -83,6 +86,7 @@ func buildStepFunctions() map[string]func(*world) outcome {
 	for _, edit := range specEdits {
 		functions[edit.name] = func(w *world) outcome { return w.deployEdit(edit.apply) }
 	}
+	maps.Copy(functions, controlStepFunctions)
 	return functions
 }
 
@@ -127,6 +131,11 @@ func GenerateHistory(seed uint64, mode Mode) History {
 	if seed%movingInterval == 0 {
 		names = slices.Concat(names, slices.Repeat([]string{"volume move with data"}, 1+len(names)/4))
 	}
+	if mode == WithControls {
+		for _, index := range random.Perm(len(controlStepGroups))[:1+random.IntN(len(controlStepGroups))] {
+			names = slices.Concat(names, controlStepGroups[index])
+		}
+	}
 	promptProbability := chooseValue(random, 0.1, 0.5, 0.9)
 	addStep := func(name string) {
 		h.steps = append(h.steps, step{name: name, seed: random.Uint64(), isPrompt: random.Float64() < promptProbability})
@@ -162,7 +171,7 @@ func generateProfile(random *rand.Rand, mode Mode) profile {
 		globalProbability: chooseValue(random, 0, 0.15, 0.5),
 		pace:              pace{action: chooseValue(random, 0.5, 0.8, 1), stop: chooseValue(random, 0.05, 0.5, 1)},
 	}
-	if mode == AtLevel5 {
+	if mode == AtLevel5 || mode == WithControls {
 		p.level = 5
 	}
 	targets := append([]string{namedTarget, pathTarget, sharedTarget}, allTargets...)

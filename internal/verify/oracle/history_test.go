@@ -19,7 +19,7 @@ import (
 )
 
 var (
-	historyCount   = flag.Uint64("histories", 3000, "the number of histories of each test")
+	historyCount   = flag.Uint64("histories", 3000, "the number of histories of each test, of which that of the controls runs a third")
 	firstSeed      = flag.Uint64("first-seed", 0, "the seed of the first history")
 	shrunkPattern  = flag.String("shrink", "", "a regular expression that selects the violations whose transcripts are printed")
 	maxTranscripts = flag.Int("transcripts", 3, "the number of distinct violations whose shortest transcript is printed")
@@ -88,23 +88,30 @@ func reportFindings(t *testing.T, mode Mode, findings []finding) {
 }
 
 // checkHistories also fails if a kind of step is rarely applied, because the histories then show nothing about it.
-func checkHistories(t *testing.T, mode Mode) {
+func checkHistories(t *testing.T, mode Mode, count uint64) {
 	const minHistoryCount, historiesPerAppliedStep = 1000, 50
 	t.Helper()
-	findings, statistics := runHistories(mode, *historyCount)
-	t.Logf("%d histories:\n%v", *historyCount, statistics)
+	findings, statistics := runHistories(mode, count)
+	t.Logf("%d histories:\n%v", count, statistics)
 	reportFindings(t, mode, findings)
 	for _, name := range slices.Sorted(maps.Keys(stepFunctions)) {
+		if isControl := controlStepFunctions[name] != nil; isControl != (mode == WithControls) {
+			continue
+		}
 		appliedCount := uint64(statistics.steps[name][outcomeApplied] + statistics.steps[name][outcomeAppliedAfterRemedy])
-		if *historyCount >= minHistoryCount && appliedCount < *historyCount/historiesPerAppliedStep && name != map[Mode]string{AtLevel5: "raise", WithRaise: "replace store"}[mode] {
-			t.Errorf("step %q was applied %d times in %d histories", name, appliedCount, *historyCount)
+		if count >= minHistoryCount && appliedCount < count/historiesPerAppliedStep && name != map[Mode]string{AtLevel5: "raise", WithRaise: "replace store"}[mode] {
+			t.Errorf("step %q was applied %d times in %d histories", name, appliedCount, count)
 		}
 	}
 }
 
-func TestHistoriesAtLevel5KeepTheirData(t *testing.T) { checkHistories(t, AtLevel5) }
+func TestHistoriesAtLevel5KeepTheirData(t *testing.T) { checkHistories(t, AtLevel5, *historyCount) }
 
-func TestHistoriesWithARaiseKeepTheirData(t *testing.T) { checkHistories(t, WithRaise) }
+func TestHistoriesWithARaiseKeepTheirData(t *testing.T) { checkHistories(t, WithRaise, *historyCount) }
+
+func TestHistoriesWithControlsKeepTheirData(t *testing.T) {
+	checkHistories(t, WithControls, (*historyCount+2)/3)
+}
 
 func TestHistoryHasOneTranscript(t *testing.T) {
 	for seed := range uint64(40) {

@@ -21,6 +21,7 @@ func (w *world) checkLiveness() {
 	for _, m := range w.machines {
 		m.isOff, m.isUnreachable, m.failsCreations = false, false, false
 	}
+	w.resumeOrchestration()
 	w.finishRestore(0)
 	for _, worker := range w.cluster.listWorkers() {
 		if w.findMachineByKey(worker.Spec.Key) == nil {
@@ -74,7 +75,7 @@ func (w *world) listWaitingSlots() (messages []string) {
 			return info.State == api.TaskState_TASK_STATE_PENDING || info.State == api.TaskState_TASK_STATE_ASSIGNED && info.Message != ""
 		}); info != nil {
 			messages = append(messages, fmt.Sprintf("%s.%d: %s", info.Service, info.Slot, info.Message))
-		} else {
+		} else if service.Spec.Schedule == nil {
 			messages = append(messages, fmt.Sprintf("%s: %d of %d tasks run, and none is pending", service.Spec.Name, service.RunningTasks, service.DesiredTasks))
 		}
 	}

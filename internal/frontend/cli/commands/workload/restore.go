@@ -71,6 +71,7 @@ func waitForReports(ctx context.Context, conn *app.Connection, withoutWorkers []
 	_ = wait.Until(ctx, reportPollInterval, func() bool {
 		cluster, err := conn.GetCluster(ctx)
 		volumes := cluster.GetVolumes()
-		return err != nil || int(volumes.GetAwaitedWorkerCount()) <= len(withoutWorkers) && lo.Every(withoutWorkers, volumes.GetAwaitedWorkers())
+		return err != nil || cluster.OrchestrationPause != nil ||
+			int(volumes.GetAwaitedWorkerCount()) <= len(withoutWorkers) && lo.Every(withoutWorkers, volumes.GetAwaitedWorkers())
 	})
 }

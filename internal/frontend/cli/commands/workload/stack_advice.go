@@ -55,7 +55,8 @@ func listSkippedJobs(plan *compose.Plan, current []*api.ServiceInfo) (notices []
 
 // describeSkippedJob returns a notice if service, whose task spec a command leaves unchanged, is a completed job.
 func describeSkippedJob(service *api.ServiceInfo) []string {
-	if !service.GetSpec().GetJob() || service.Spec.Schedule != nil || service.CompletedTasks == 0 || service.CompletedTasks < service.DesiredTasks {
+	if !service.GetSpec().GetJob() || service.Spec.Schedule != nil || service.JobStatus.GetLastRun().IsActive() ||
+		service.CompletedTasks == 0 || service.CompletedTasks < service.DesiredTasks {
 		return nil
 	}
 	return []string{fmt.Sprintf("job %s has completed and its task is unchanged, so it does not run again; `quorate service update --force %[1]s` runs it",
