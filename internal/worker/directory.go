@@ -106,10 +106,7 @@ func (p *directoryPoller) listReplyDelays() (delays [certificate.ManagerCount]ti
 func getPollBackoff(replyDelays [certificate.ManagerCount]time.Duration) time.Duration {
 	slices.Sort(replyDelays[:])
 	delay := replyDelays[certificate.ManagerCount-certificate.Quorum]
-	if delay <= directoryPollInterval {
-		return 0
-	}
-	return min(pollBackoffFactor*(delay-directoryPollInterval), maxPollBackoff)
+	return min(pollBackoffFactor*max(0, delay-maxPromptReplyDelay), maxPollBackoff)
 }
 
 // getAuthority returns the manager set and the mark, and whether the worker holds a lease of that set.
