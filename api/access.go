@@ -29,7 +29,7 @@ func (o *Operation) ToAccessChange() *AccessChange {
 	switch o.GetKind().(type) {
 	case *Operation_AddOperator, *Operation_RemoveOperator, *Operation_UpdateOperator, *Operation_SuspendOperator, *Operation_UpdateGrant,
 		*Operation_BeginReplacement, *Operation_CancelReplacement, *Operation_SetFeatureLevel, *Operation_SetApprovalThreshold,
-		*Operation_UpdateNetwork:
+		*Operation_UpdateNetwork, *Operation_ShareNetwork, *Operation_UnshareNetwork:
 		change := &AccessChange{}
 		_ = change.UnmarshalVT(Encode(o)) // See ToOperation.
 		return change

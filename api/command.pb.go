@@ -584,6 +584,8 @@ type Operation struct {
 	//	*Operation_SetRoundTrips
 	//	*Operation_DryRun
 	//	*Operation_UpdateNetwork
+	//	*Operation_ShareNetwork
+	//	*Operation_UnshareNetwork
 	//	*Operation_ReleaseSecret
 	//	*Operation_SelectVolume
 	//	*Operation_RemoveVolume
@@ -990,6 +992,24 @@ func (x *Operation) GetUpdateNetwork() *UpdateNetwork {
 	return nil
 }
 
+func (x *Operation) GetShareNetwork() *NetworkShare {
+	if x != nil {
+		if x, ok := x.Kind.(*Operation_ShareNetwork); ok {
+			return x.ShareNetwork
+		}
+	}
+	return nil
+}
+
+func (x *Operation) GetUnshareNetwork() *UnshareNetwork {
+	if x != nil {
+		if x, ok := x.Kind.(*Operation_UnshareNetwork); ok {
+			return x.UnshareNetwork
+		}
+	}
+	return nil
+}
+
 func (x *Operation) GetReleaseSecret() *ReleaseSecret {
 	if x != nil {
 		if x, ok := x.Kind.(*Operation_ReleaseSecret); ok {
@@ -1267,6 +1287,14 @@ type Operation_UpdateNetwork struct {
 	UpdateNetwork *UpdateNetwork `protobuf:"bytes,70,opt,name=update_network,json=updateNetwork,proto3,oneof"`
 }
 
+type Operation_ShareNetwork struct {
+	ShareNetwork *NetworkShare `protobuf:"bytes,230,opt,name=share_network,json=shareNetwork,proto3,oneof"`
+}
+
+type Operation_UnshareNetwork struct {
+	UnshareNetwork *UnshareNetwork `protobuf:"bytes,231,opt,name=unshare_network,json=unshareNetwork,proto3,oneof"`
+}
+
 type Operation_ReleaseSecret struct {
 	ReleaseSecret *ReleaseSecret `protobuf:"bytes,80,opt,name=release_secret,json=releaseSecret,proto3,oneof"`
 }
@@ -1396,6 +1424,10 @@ func (*Operation_SetRoundTrips) isOperation_Kind() {}
 func (*Operation_DryRun) isOperation_Kind() {}
 
 func (*Operation_UpdateNetwork) isOperation_Kind() {}
+
+func (*Operation_ShareNetwork) isOperation_Kind() {}
+
+func (*Operation_UnshareNetwork) isOperation_Kind() {}
 
 func (*Operation_ReleaseSecret) isOperation_Kind() {}
 
@@ -2618,6 +2650,8 @@ type AccessChange struct {
 	//	*AccessChange_SuspendOperator
 	//	*AccessChange_SetApprovalThreshold
 	//	*AccessChange_UpdateNetwork
+	//	*AccessChange_ShareNetwork
+	//	*AccessChange_UnshareNetwork
 	Kind          isAccessChange_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2750,6 +2784,24 @@ func (x *AccessChange) GetUpdateNetwork() *UpdateNetwork {
 	return nil
 }
 
+func (x *AccessChange) GetShareNetwork() *NetworkShare {
+	if x != nil {
+		if x, ok := x.Kind.(*AccessChange_ShareNetwork); ok {
+			return x.ShareNetwork
+		}
+	}
+	return nil
+}
+
+func (x *AccessChange) GetUnshareNetwork() *UnshareNetwork {
+	if x != nil {
+		if x, ok := x.Kind.(*AccessChange_UnshareNetwork); ok {
+			return x.UnshareNetwork
+		}
+	}
+	return nil
+}
+
 type isAccessChange_Kind interface {
 	isAccessChange_Kind()
 }
@@ -2794,6 +2846,14 @@ type AccessChange_UpdateNetwork struct {
 	UpdateNetwork *UpdateNetwork `protobuf:"bytes,70,opt,name=update_network,json=updateNetwork,proto3,oneof"`
 }
 
+type AccessChange_ShareNetwork struct {
+	ShareNetwork *NetworkShare `protobuf:"bytes,230,opt,name=share_network,json=shareNetwork,proto3,oneof"`
+}
+
+type AccessChange_UnshareNetwork struct {
+	UnshareNetwork *UnshareNetwork `protobuf:"bytes,231,opt,name=unshare_network,json=unshareNetwork,proto3,oneof"`
+}
+
 func (*AccessChange_AddOperator) isAccessChange_Kind() {}
 
 func (*AccessChange_RemoveOperator) isAccessChange_Kind() {}
@@ -2813,6 +2873,10 @@ func (*AccessChange_SuspendOperator) isAccessChange_Kind() {}
 func (*AccessChange_SetApprovalThreshold) isAccessChange_Kind() {}
 
 func (*AccessChange_UpdateNetwork) isAccessChange_Kind() {}
+
+func (*AccessChange_ShareNetwork) isAccessChange_Kind() {}
+
+func (*AccessChange_UnshareNetwork) isAccessChange_Kind() {}
 
 // CreateProposal stores changes for other administrators to approve. The proposal's ID is that of the command.
 type CreateProposal struct {
@@ -4140,7 +4204,7 @@ const file_api_command_proto_rawDesc = "" +
 	"\x14interrupted_replicas\x18\x05 \x01(\rR\x13interruptedReplicas\":\n" +
 	"\fObjectDigest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
-	"\x06digest\x18\x02 \x01(\fR\x06digest\"\xf5\x1b\n" +
+	"\x06digest\x18\x02 \x01(\fR\x06digest\"\xff\x1c\n" +
 	"\tOperation\x12B\n" +
 	"\x0edeploy_service\x18\x01 \x01(\v2\x19.quorate.v1.DeployServiceH\x00R\rdeployService\x12?\n" +
 	"\rscale_service\x18\x02 \x01(\v2\x18.quorate.v1.ScaleServiceH\x00R\fscaleService\x12B\n" +
@@ -4186,7 +4250,9 @@ const file_api_command_proto_rawDesc = "" +
 	"\frestart_task\x18\xd5\x01 \x01(\v2\x17.quorate.v1.RestartTaskH\x00R\vrestartTask\x12C\n" +
 	"\x0fset_round_trips\x18Z \x01(\v2\x19.quorate.v1.SetRoundTripsH\x00R\rsetRoundTrips\x12-\n" +
 	"\adry_run\x18< \x01(\v2\x12.quorate.v1.DryRunH\x00R\x06dryRun\x12B\n" +
-	"\x0eupdate_network\x18F \x01(\v2\x19.quorate.v1.UpdateNetworkH\x00R\rupdateNetwork\x12B\n" +
+	"\x0eupdate_network\x18F \x01(\v2\x19.quorate.v1.UpdateNetworkH\x00R\rupdateNetwork\x12@\n" +
+	"\rshare_network\x18\xe6\x01 \x01(\v2\x18.quorate.v1.NetworkShareH\x00R\fshareNetwork\x12F\n" +
+	"\x0funshare_network\x18\xe7\x01 \x01(\v2\x1a.quorate.v1.UnshareNetworkH\x00R\x0eunshareNetwork\x12B\n" +
 	"\x0erelease_secret\x18P \x01(\v2\x19.quorate.v1.ReleaseSecretH\x00R\rreleaseSecret\x12?\n" +
 	"\rselect_volume\x18d \x01(\v2\x18.quorate.v1.SelectVolumeH\x00R\fselectVolume\x12?\n" +
 	"\rremove_volume\x18e \x01(\v2\x18.quorate.v1.RemoveVolumeH\x00R\fremoveVolume\x129\n" +
@@ -4274,7 +4340,7 @@ const file_api_command_proto_rawDesc = "" +
 	"\x0fSuspendOperator\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\"4\n" +
 	"\x14SetApprovalThreshold\x12\x1c\n" +
-	"\tthreshold\x18\x01 \x01(\rR\tthreshold\"\xed\x05\n" +
+	"\tthreshold\x18\x01 \x01(\rR\tthreshold\"\xf7\x06\n" +
 	"\fAccessChange\x129\n" +
 	"\fadd_operator\x18\n" +
 	" \x01(\v2\x14.quorate.v1.OperatorH\x00R\vaddOperator\x12E\n" +
@@ -4286,7 +4352,9 @@ const file_api_command_proto_rawDesc = "" +
 	"\x0fupdate_operator\x18( \x01(\v2\x1a.quorate.v1.UpdateOperatorH\x00R\x0eupdateOperator\x12H\n" +
 	"\x10suspend_operator\x18) \x01(\v2\x1b.quorate.v1.SuspendOperatorH\x00R\x0fsuspendOperator\x12X\n" +
 	"\x16set_approval_threshold\x18* \x01(\v2 .quorate.v1.SetApprovalThresholdH\x00R\x14setApprovalThreshold\x12B\n" +
-	"\x0eupdate_network\x18F \x01(\v2\x19.quorate.v1.UpdateNetworkH\x00R\rupdateNetworkB\x06\n" +
+	"\x0eupdate_network\x18F \x01(\v2\x19.quorate.v1.UpdateNetworkH\x00R\rupdateNetwork\x12@\n" +
+	"\rshare_network\x18\xe6\x01 \x01(\v2\x18.quorate.v1.NetworkShareH\x00R\fshareNetwork\x12F\n" +
+	"\x0funshare_network\x18\xe7\x01 \x01(\v2\x1a.quorate.v1.UnshareNetworkH\x00R\x0eunshareNetworkB\x06\n" +
 	"\x04kind\"D\n" +
 	"\x0eCreateProposal\x122\n" +
 	"\achanges\x18\x01 \x03(\v2\x18.quorate.v1.AccessChangeR\achanges\"!\n" +
@@ -4466,20 +4534,22 @@ var file_api_command_proto_goTypes = []any{
 	(*SuspendJob)(nil),           // 58: quorate.v1.SuspendJob
 	(*ResumeJob)(nil),            // 59: quorate.v1.ResumeJob
 	(*UpdateNetwork)(nil),        // 60: quorate.v1.UpdateNetwork
-	(*SelectVolume)(nil),         // 61: quorate.v1.SelectVolume
-	(*RemoveVolume)(nil),         // 62: quorate.v1.RemoveVolume
-	(*MoveVolume)(nil),           // 63: quorate.v1.MoveVolume
-	(*FinishRestore)(nil),        // 64: quorate.v1.FinishRestore
-	(*ServiceSpec)(nil),          // 65: quorate.v1.ServiceSpec
-	(*WorkerSpec)(nil),           // 66: quorate.v1.WorkerSpec
-	(Availability)(0),            // 67: quorate.v1.Availability
-	(*Label)(nil),                // 68: quorate.v1.Label
-	(*OperatorBounds)(nil),       // 69: quorate.v1.OperatorBounds
-	(*SecretPayload)(nil),        // 70: quorate.v1.SecretPayload
-	(*SecretShares)(nil),         // 71: quorate.v1.SecretShares
-	(*Manager)(nil),              // 72: quorate.v1.Manager
-	(*KeyOffer)(nil),             // 73: quorate.v1.KeyOffer
-	(*ExecGrant)(nil),            // 74: quorate.v1.ExecGrant
+	(*NetworkShare)(nil),         // 61: quorate.v1.NetworkShare
+	(*UnshareNetwork)(nil),       // 62: quorate.v1.UnshareNetwork
+	(*SelectVolume)(nil),         // 63: quorate.v1.SelectVolume
+	(*RemoveVolume)(nil),         // 64: quorate.v1.RemoveVolume
+	(*MoveVolume)(nil),           // 65: quorate.v1.MoveVolume
+	(*FinishRestore)(nil),        // 66: quorate.v1.FinishRestore
+	(*ServiceSpec)(nil),          // 67: quorate.v1.ServiceSpec
+	(*WorkerSpec)(nil),           // 68: quorate.v1.WorkerSpec
+	(Availability)(0),            // 69: quorate.v1.Availability
+	(*Label)(nil),                // 70: quorate.v1.Label
+	(*OperatorBounds)(nil),       // 71: quorate.v1.OperatorBounds
+	(*SecretPayload)(nil),        // 72: quorate.v1.SecretPayload
+	(*SecretShares)(nil),         // 73: quorate.v1.SecretShares
+	(*Manager)(nil),              // 74: quorate.v1.Manager
+	(*KeyOffer)(nil),             // 75: quorate.v1.KeyOffer
+	(*ExecGrant)(nil),            // 76: quorate.v1.ExecGrant
 }
 var file_api_command_proto_depIdxs = []int32{
 	7,  // 0: quorate.v1.Command.operations:type_name -> quorate.v1.Operation
@@ -4527,57 +4597,61 @@ var file_api_command_proto_depIdxs = []int32{
 	47, // 42: quorate.v1.Operation.set_round_trips:type_name -> quorate.v1.SetRoundTrips
 	51, // 43: quorate.v1.Operation.dry_run:type_name -> quorate.v1.DryRun
 	60, // 44: quorate.v1.Operation.update_network:type_name -> quorate.v1.UpdateNetwork
-	40, // 45: quorate.v1.Operation.release_secret:type_name -> quorate.v1.ReleaseSecret
-	61, // 46: quorate.v1.Operation.select_volume:type_name -> quorate.v1.SelectVolume
-	62, // 47: quorate.v1.Operation.remove_volume:type_name -> quorate.v1.RemoveVolume
-	63, // 48: quorate.v1.Operation.move_volume:type_name -> quorate.v1.MoveVolume
-	64, // 49: quorate.v1.Operation.finish_restore:type_name -> quorate.v1.FinishRestore
-	16, // 50: quorate.v1.Operation.promote_service:type_name -> quorate.v1.PromoteService
-	17, // 51: quorate.v1.Operation.pause_service:type_name -> quorate.v1.PauseService
-	18, // 52: quorate.v1.Operation.resume_service:type_name -> quorate.v1.ResumeService
-	38, // 53: quorate.v1.Operation.restore_secret:type_name -> quorate.v1.RestoreSecret
-	13, // 54: quorate.v1.Operation.purge_service:type_name -> quorate.v1.PurgeService
-	39, // 55: quorate.v1.Operation.purge_secret:type_name -> quorate.v1.PurgeSecret
-	8,  // 56: quorate.v1.Operation.pause_orchestration:type_name -> quorate.v1.PauseOrchestration
-	9,  // 57: quorate.v1.Operation.resume_orchestration:type_name -> quorate.v1.ResumeOrchestration
-	65, // 58: quorate.v1.DeployService.spec:type_name -> quorate.v1.ServiceSpec
-	0,  // 59: quorate.v1.DeployService.mode:type_name -> quorate.v1.WriteMode
-	15, // 60: quorate.v1.RollbackService.abort:type_name -> quorate.v1.UpdateReference
-	15, // 61: quorate.v1.PromoteService.update:type_name -> quorate.v1.UpdateReference
-	66, // 62: quorate.v1.AddWorker.spec:type_name -> quorate.v1.WorkerSpec
-	66, // 63: quorate.v1.JoinWorker.spec:type_name -> quorate.v1.WorkerSpec
-	67, // 64: quorate.v1.UpdateWorker.availability:type_name -> quorate.v1.Availability
-	68, // 65: quorate.v1.UpdateWorker.add_labels:type_name -> quorate.v1.Label
-	69, // 66: quorate.v1.UpdateOperator.bounds:type_name -> quorate.v1.OperatorBounds
-	54, // 67: quorate.v1.AccessChange.add_operator:type_name -> quorate.v1.Operator
-	26, // 68: quorate.v1.AccessChange.remove_operator:type_name -> quorate.v1.RemoveOperator
-	42, // 69: quorate.v1.AccessChange.begin_replacement:type_name -> quorate.v1.BeginReplacement
-	45, // 70: quorate.v1.AccessChange.cancel_replacement:type_name -> quorate.v1.CancelReplacement
-	48, // 71: quorate.v1.AccessChange.set_feature_level:type_name -> quorate.v1.SetFeatureLevel
-	49, // 72: quorate.v1.AccessChange.update_grant:type_name -> quorate.v1.UpdateGrant
-	27, // 73: quorate.v1.AccessChange.update_operator:type_name -> quorate.v1.UpdateOperator
-	28, // 74: quorate.v1.AccessChange.suspend_operator:type_name -> quorate.v1.SuspendOperator
-	29, // 75: quorate.v1.AccessChange.set_approval_threshold:type_name -> quorate.v1.SetApprovalThreshold
-	60, // 76: quorate.v1.AccessChange.update_network:type_name -> quorate.v1.UpdateNetwork
-	30, // 77: quorate.v1.CreateProposal.changes:type_name -> quorate.v1.AccessChange
-	30, // 78: quorate.v1.Proposal.changes:type_name -> quorate.v1.AccessChange
-	0,  // 79: quorate.v1.PutSecret.mode:type_name -> quorate.v1.WriteMode
-	70, // 80: quorate.v1.PutSecret.payload:type_name -> quorate.v1.SecretPayload
-	71, // 81: quorate.v1.PutSecret.shares:type_name -> quorate.v1.SecretShares
-	68, // 82: quorate.v1.PutSecret.labels:type_name -> quorate.v1.Label
-	71, // 83: quorate.v1.ReshareSecret.shares:type_name -> quorate.v1.SecretShares
-	72, // 84: quorate.v1.BeginReplacement.newcomer:type_name -> quorate.v1.Manager
-	73, // 85: quorate.v1.StageManagerSet.offers:type_name -> quorate.v1.KeyOffer
-	1,  // 86: quorate.v1.Result.code:type_name -> quorate.v1.ResultCode
-	52, // 87: quorate.v1.Result.log_grant:type_name -> quorate.v1.LogGrant
-	74, // 88: quorate.v1.Result.exec_grant:type_name -> quorate.v1.ExecGrant
-	5,  // 89: quorate.v1.Result.service_revisions:type_name -> quorate.v1.ServiceRevision
-	5,  // 90: quorate.v1.Result.removed_services:type_name -> quorate.v1.ServiceRevision
-	91, // [91:91] is the sub-list for method output_type
-	91, // [91:91] is the sub-list for method input_type
-	91, // [91:91] is the sub-list for extension type_name
-	91, // [91:91] is the sub-list for extension extendee
-	0,  // [0:91] is the sub-list for field type_name
+	61, // 45: quorate.v1.Operation.share_network:type_name -> quorate.v1.NetworkShare
+	62, // 46: quorate.v1.Operation.unshare_network:type_name -> quorate.v1.UnshareNetwork
+	40, // 47: quorate.v1.Operation.release_secret:type_name -> quorate.v1.ReleaseSecret
+	63, // 48: quorate.v1.Operation.select_volume:type_name -> quorate.v1.SelectVolume
+	64, // 49: quorate.v1.Operation.remove_volume:type_name -> quorate.v1.RemoveVolume
+	65, // 50: quorate.v1.Operation.move_volume:type_name -> quorate.v1.MoveVolume
+	66, // 51: quorate.v1.Operation.finish_restore:type_name -> quorate.v1.FinishRestore
+	16, // 52: quorate.v1.Operation.promote_service:type_name -> quorate.v1.PromoteService
+	17, // 53: quorate.v1.Operation.pause_service:type_name -> quorate.v1.PauseService
+	18, // 54: quorate.v1.Operation.resume_service:type_name -> quorate.v1.ResumeService
+	38, // 55: quorate.v1.Operation.restore_secret:type_name -> quorate.v1.RestoreSecret
+	13, // 56: quorate.v1.Operation.purge_service:type_name -> quorate.v1.PurgeService
+	39, // 57: quorate.v1.Operation.purge_secret:type_name -> quorate.v1.PurgeSecret
+	8,  // 58: quorate.v1.Operation.pause_orchestration:type_name -> quorate.v1.PauseOrchestration
+	9,  // 59: quorate.v1.Operation.resume_orchestration:type_name -> quorate.v1.ResumeOrchestration
+	67, // 60: quorate.v1.DeployService.spec:type_name -> quorate.v1.ServiceSpec
+	0,  // 61: quorate.v1.DeployService.mode:type_name -> quorate.v1.WriteMode
+	15, // 62: quorate.v1.RollbackService.abort:type_name -> quorate.v1.UpdateReference
+	15, // 63: quorate.v1.PromoteService.update:type_name -> quorate.v1.UpdateReference
+	68, // 64: quorate.v1.AddWorker.spec:type_name -> quorate.v1.WorkerSpec
+	68, // 65: quorate.v1.JoinWorker.spec:type_name -> quorate.v1.WorkerSpec
+	69, // 66: quorate.v1.UpdateWorker.availability:type_name -> quorate.v1.Availability
+	70, // 67: quorate.v1.UpdateWorker.add_labels:type_name -> quorate.v1.Label
+	71, // 68: quorate.v1.UpdateOperator.bounds:type_name -> quorate.v1.OperatorBounds
+	54, // 69: quorate.v1.AccessChange.add_operator:type_name -> quorate.v1.Operator
+	26, // 70: quorate.v1.AccessChange.remove_operator:type_name -> quorate.v1.RemoveOperator
+	42, // 71: quorate.v1.AccessChange.begin_replacement:type_name -> quorate.v1.BeginReplacement
+	45, // 72: quorate.v1.AccessChange.cancel_replacement:type_name -> quorate.v1.CancelReplacement
+	48, // 73: quorate.v1.AccessChange.set_feature_level:type_name -> quorate.v1.SetFeatureLevel
+	49, // 74: quorate.v1.AccessChange.update_grant:type_name -> quorate.v1.UpdateGrant
+	27, // 75: quorate.v1.AccessChange.update_operator:type_name -> quorate.v1.UpdateOperator
+	28, // 76: quorate.v1.AccessChange.suspend_operator:type_name -> quorate.v1.SuspendOperator
+	29, // 77: quorate.v1.AccessChange.set_approval_threshold:type_name -> quorate.v1.SetApprovalThreshold
+	60, // 78: quorate.v1.AccessChange.update_network:type_name -> quorate.v1.UpdateNetwork
+	61, // 79: quorate.v1.AccessChange.share_network:type_name -> quorate.v1.NetworkShare
+	62, // 80: quorate.v1.AccessChange.unshare_network:type_name -> quorate.v1.UnshareNetwork
+	30, // 81: quorate.v1.CreateProposal.changes:type_name -> quorate.v1.AccessChange
+	30, // 82: quorate.v1.Proposal.changes:type_name -> quorate.v1.AccessChange
+	0,  // 83: quorate.v1.PutSecret.mode:type_name -> quorate.v1.WriteMode
+	72, // 84: quorate.v1.PutSecret.payload:type_name -> quorate.v1.SecretPayload
+	73, // 85: quorate.v1.PutSecret.shares:type_name -> quorate.v1.SecretShares
+	70, // 86: quorate.v1.PutSecret.labels:type_name -> quorate.v1.Label
+	73, // 87: quorate.v1.ReshareSecret.shares:type_name -> quorate.v1.SecretShares
+	74, // 88: quorate.v1.BeginReplacement.newcomer:type_name -> quorate.v1.Manager
+	75, // 89: quorate.v1.StageManagerSet.offers:type_name -> quorate.v1.KeyOffer
+	1,  // 90: quorate.v1.Result.code:type_name -> quorate.v1.ResultCode
+	52, // 91: quorate.v1.Result.log_grant:type_name -> quorate.v1.LogGrant
+	76, // 92: quorate.v1.Result.exec_grant:type_name -> quorate.v1.ExecGrant
+	5,  // 93: quorate.v1.Result.service_revisions:type_name -> quorate.v1.ServiceRevision
+	5,  // 94: quorate.v1.Result.removed_services:type_name -> quorate.v1.ServiceRevision
+	95, // [95:95] is the sub-list for method output_type
+	95, // [95:95] is the sub-list for method input_type
+	95, // [95:95] is the sub-list for extension type_name
+	95, // [95:95] is the sub-list for extension extendee
+	0,  // [0:95] is the sub-list for field type_name
 }
 
 func init() { file_api_command_proto_init() }
@@ -4631,6 +4705,8 @@ func file_api_command_proto_init() {
 		(*Operation_SetRoundTrips)(nil),
 		(*Operation_DryRun)(nil),
 		(*Operation_UpdateNetwork)(nil),
+		(*Operation_ShareNetwork)(nil),
+		(*Operation_UnshareNetwork)(nil),
 		(*Operation_ReleaseSecret)(nil),
 		(*Operation_SelectVolume)(nil),
 		(*Operation_RemoveVolume)(nil),
@@ -4658,6 +4734,8 @@ func file_api_command_proto_init() {
 		(*AccessChange_SuspendOperator)(nil),
 		(*AccessChange_SetApprovalThreshold)(nil),
 		(*AccessChange_UpdateNetwork)(nil),
+		(*AccessChange_ShareNetwork)(nil),
+		(*AccessChange_UnshareNetwork)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

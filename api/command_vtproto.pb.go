@@ -551,6 +551,24 @@ func (m *Operation_UpdateNetwork) CloneVT() isOperation_Kind {
 	return r
 }
 
+func (m *Operation_ShareNetwork) CloneVT() isOperation_Kind {
+	if m == nil {
+		return (*Operation_ShareNetwork)(nil)
+	}
+	r := new(Operation_ShareNetwork)
+	r.ShareNetwork = m.ShareNetwork.CloneVT()
+	return r
+}
+
+func (m *Operation_UnshareNetwork) CloneVT() isOperation_Kind {
+	if m == nil {
+		return (*Operation_UnshareNetwork)(nil)
+	}
+	r := new(Operation_UnshareNetwork)
+	r.UnshareNetwork = m.UnshareNetwork.CloneVT()
+	return r
+}
+
 func (m *Operation_ReleaseSecret) CloneVT() isOperation_Kind {
 	if m == nil {
 		return (*Operation_ReleaseSecret)(nil)
@@ -1195,6 +1213,24 @@ func (m *AccessChange_UpdateNetwork) CloneVT() isAccessChange_Kind {
 	}
 	r := new(AccessChange_UpdateNetwork)
 	r.UpdateNetwork = m.UpdateNetwork.CloneVT()
+	return r
+}
+
+func (m *AccessChange_ShareNetwork) CloneVT() isAccessChange_Kind {
+	if m == nil {
+		return (*AccessChange_ShareNetwork)(nil)
+	}
+	r := new(AccessChange_ShareNetwork)
+	r.ShareNetwork = m.ShareNetwork.CloneVT()
+	return r
+}
+
+func (m *AccessChange_UnshareNetwork) CloneVT() isAccessChange_Kind {
+	if m == nil {
+		return (*AccessChange_UnshareNetwork)(nil)
+	}
+	r := new(AccessChange_UnshareNetwork)
+	r.UnshareNetwork = m.UnshareNetwork.CloneVT()
 	return r
 }
 
@@ -3218,6 +3254,56 @@ func (this *Operation_RestartTask) EqualVT(thatIface isOperation_Kind) bool {
 	return true
 }
 
+func (this *Operation_ShareNetwork) EqualVT(thatIface isOperation_Kind) bool {
+	that, ok := thatIface.(*Operation_ShareNetwork)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.ShareNetwork, that.ShareNetwork; p != q {
+		if p == nil {
+			p = &NetworkShare{}
+		}
+		if q == nil {
+			q = &NetworkShare{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
+
+func (this *Operation_UnshareNetwork) EqualVT(thatIface isOperation_Kind) bool {
+	that, ok := thatIface.(*Operation_UnshareNetwork)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.UnshareNetwork, that.UnshareNetwork; p != q {
+		if p == nil {
+			p = &UnshareNetwork{}
+		}
+		if q == nil {
+			q = &UnshareNetwork{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
+
 func (this *Operation_PauseOrchestration) EqualVT(thatIface isOperation_Kind) bool {
 	that, ok := thatIface.(*Operation_PauseOrchestration)
 	if !ok {
@@ -4039,6 +4125,56 @@ func (this *AccessChange_UpdateNetwork) EqualVT(thatIface isAccessChange_Kind) b
 		}
 		if q == nil {
 			q = &UpdateNetwork{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
+
+func (this *AccessChange_ShareNetwork) EqualVT(thatIface isAccessChange_Kind) bool {
+	that, ok := thatIface.(*AccessChange_ShareNetwork)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.ShareNetwork, that.ShareNetwork; p != q {
+		if p == nil {
+			p = &NetworkShare{}
+		}
+		if q == nil {
+			q = &NetworkShare{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
+
+func (this *AccessChange_UnshareNetwork) EqualVT(thatIface isAccessChange_Kind) bool {
+	that, ok := thatIface.(*AccessChange_UnshareNetwork)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.UnshareNetwork, that.UnshareNetwork; p != q {
+		if p == nil {
+			p = &UnshareNetwork{}
+		}
+		if q == nil {
+			q = &UnshareNetwork{}
 		}
 		if !p.EqualVT(q) {
 			return false
@@ -6092,6 +6228,48 @@ func (m *Operation_RestartTask) MarshalToSizedBufferVT(dAtA []byte) (int, error)
 	}
 	return len(dAtA) - i, nil
 }
+func (m *Operation_ShareNetwork) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Operation_ShareNetwork) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.ShareNetwork != nil {
+		size, err := m.ShareNetwork.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0xe
+		i--
+		dAtA[i] = 0xb2
+	}
+	return len(dAtA) - i, nil
+}
+func (m *Operation_UnshareNetwork) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Operation_UnshareNetwork) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.UnshareNetwork != nil {
+		size, err := m.UnshareNetwork.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0xe
+		i--
+		dAtA[i] = 0xba
+	}
+	return len(dAtA) - i, nil
+}
 func (m *Operation_PauseOrchestration) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
@@ -7422,6 +7600,48 @@ func (m *AccessChange_UpdateNetwork) MarshalToSizedBufferVT(dAtA []byte) (int, e
 		dAtA[i] = 0x4
 		i--
 		dAtA[i] = 0xb2
+	}
+	return len(dAtA) - i, nil
+}
+func (m *AccessChange_ShareNetwork) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *AccessChange_ShareNetwork) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.ShareNetwork != nil {
+		size, err := m.ShareNetwork.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0xe
+		i--
+		dAtA[i] = 0xb2
+	}
+	return len(dAtA) - i, nil
+}
+func (m *AccessChange_UnshareNetwork) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *AccessChange_UnshareNetwork) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.UnshareNetwork != nil {
+		size, err := m.UnshareNetwork.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0xe
+		i--
+		dAtA[i] = 0xba
 	}
 	return len(dAtA) - i, nil
 }
@@ -9386,6 +9606,30 @@ func (m *Operation_RestartTask) SizeVT() (n int) {
 	}
 	return n
 }
+func (m *Operation_ShareNetwork) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.ShareNetwork != nil {
+		l = m.ShareNetwork.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
+func (m *Operation_UnshareNetwork) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.UnshareNetwork != nil {
+		l = m.UnshareNetwork.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
 func (m *Operation_PauseOrchestration) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -9917,6 +10161,30 @@ func (m *AccessChange_UpdateNetwork) SizeVT() (n int) {
 	_ = l
 	if m.UpdateNetwork != nil {
 		l = m.UpdateNetwork.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
+func (m *AccessChange_ShareNetwork) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.ShareNetwork != nil {
+		l = m.ShareNetwork.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
+func (m *AccessChange_UnshareNetwork) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.UnshareNetwork != nil {
+		l = m.UnshareNetwork.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	return n
@@ -13380,6 +13648,88 @@ func (m *Operation) UnmarshalVT(dAtA []byte) error {
 				m.Kind = &Operation_RestartTask{RestartTask: v}
 			}
 			iNdEx = postIndex
+		case 230:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ShareNetwork", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Kind.(*Operation_ShareNetwork); ok {
+				if err := oneof.ShareNetwork.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &NetworkShare{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Kind = &Operation_ShareNetwork{ShareNetwork: v}
+			}
+			iNdEx = postIndex
+		case 231:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnshareNetwork", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Kind.(*Operation_UnshareNetwork); ok {
+				if err := oneof.UnshareNetwork.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &UnshareNetwork{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Kind = &Operation_UnshareNetwork{UnshareNetwork: v}
+			}
+			iNdEx = postIndex
 		case 480:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field PauseOrchestration", wireType)
@@ -16220,6 +16570,88 @@ func (m *AccessChange) UnmarshalVT(dAtA []byte) error {
 					return err
 				}
 				m.Kind = &AccessChange_UpdateNetwork{UpdateNetwork: v}
+			}
+			iNdEx = postIndex
+		case 230:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ShareNetwork", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Kind.(*AccessChange_ShareNetwork); ok {
+				if err := oneof.ShareNetwork.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &NetworkShare{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Kind = &AccessChange_ShareNetwork{ShareNetwork: v}
+			}
+			iNdEx = postIndex
+		case 231:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnshareNetwork", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Kind.(*AccessChange_UnshareNetwork); ok {
+				if err := oneof.UnshareNetwork.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &UnshareNetwork{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Kind = &AccessChange_UnshareNetwork{UnshareNetwork: v}
 			}
 			iNdEx = postIndex
 		default:

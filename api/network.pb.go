@@ -326,6 +326,122 @@ func (x *UpdateNetwork) GetEnableRoutesOnDemand() bool {
 	return false
 }
 
+// NetworkShare lets the services under prefix attach to network, as its guests. As an operation, it creates the share or
+// replaces its hosts. From feature level 5.
+type NetworkShare struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Network string                 `protobuf:"bytes,1,opt,name=network,proto3" json:"network,omitempty"`
+	Prefix  string                 `protobuf:"bytes,2,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	// The host names that the guests' Traefik rules may have, sorted. *.DOMAIN matches every name under DOMAIN.
+	Hosts         []string `protobuf:"bytes,3,rep,name=hosts,proto3" json:"hosts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NetworkShare) Reset() {
+	*x = NetworkShare{}
+	mi := &file_api_network_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NetworkShare) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NetworkShare) ProtoMessage() {}
+
+func (x *NetworkShare) ProtoReflect() protoreflect.Message {
+	mi := &file_api_network_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NetworkShare.ProtoReflect.Descriptor instead.
+func (*NetworkShare) Descriptor() ([]byte, []int) {
+	return file_api_network_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *NetworkShare) GetNetwork() string {
+	if x != nil {
+		return x.Network
+	}
+	return ""
+}
+
+func (x *NetworkShare) GetPrefix() string {
+	if x != nil {
+		return x.Prefix
+	}
+	return ""
+}
+
+func (x *NetworkShare) GetHosts() []string {
+	if x != nil {
+		return x.Hosts
+	}
+	return nil
+}
+
+// UnshareNetwork deletes a NetworkShare that has no guest. From feature level 5.
+type UnshareNetwork struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Network       string                 `protobuf:"bytes,1,opt,name=network,proto3" json:"network,omitempty"`
+	Prefix        string                 `protobuf:"bytes,2,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UnshareNetwork) Reset() {
+	*x = UnshareNetwork{}
+	mi := &file_api_network_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UnshareNetwork) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UnshareNetwork) ProtoMessage() {}
+
+func (x *UnshareNetwork) ProtoReflect() protoreflect.Message {
+	mi := &file_api_network_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UnshareNetwork.ProtoReflect.Descriptor instead.
+func (*UnshareNetwork) Descriptor() ([]byte, []int) {
+	return file_api_network_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *UnshareNetwork) GetNetwork() string {
+	if x != nil {
+		return x.Network
+	}
+	return ""
+}
+
+func (x *UnshareNetwork) GetPrefix() string {
+	if x != nil {
+		return x.Prefix
+	}
+	return ""
+}
+
 // WorkerTunnel is a container worker's WireGuard endpoint, at the host in WorkerSpec.address.
 type WorkerTunnel struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -341,7 +457,7 @@ type WorkerTunnel struct {
 
 func (x *WorkerTunnel) Reset() {
 	*x = WorkerTunnel{}
-	mi := &file_api_network_proto_msgTypes[3]
+	mi := &file_api_network_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -353,7 +469,7 @@ func (x *WorkerTunnel) String() string {
 func (*WorkerTunnel) ProtoMessage() {}
 
 func (x *WorkerTunnel) ProtoReflect() protoreflect.Message {
-	mi := &file_api_network_proto_msgTypes[3]
+	mi := &file_api_network_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -366,7 +482,7 @@ func (x *WorkerTunnel) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WorkerTunnel.ProtoReflect.Descriptor instead.
 func (*WorkerTunnel) Descriptor() ([]byte, []int) {
-	return file_api_network_proto_rawDescGZIP(), []int{3}
+	return file_api_network_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *WorkerTunnel) GetPublicKey() []byte {
@@ -415,7 +531,7 @@ type WorkerProblem struct {
 
 func (x *WorkerProblem) Reset() {
 	*x = WorkerProblem{}
-	mi := &file_api_network_proto_msgTypes[4]
+	mi := &file_api_network_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -427,7 +543,7 @@ func (x *WorkerProblem) String() string {
 func (*WorkerProblem) ProtoMessage() {}
 
 func (x *WorkerProblem) ProtoReflect() protoreflect.Message {
-	mi := &file_api_network_proto_msgTypes[4]
+	mi := &file_api_network_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -440,7 +556,7 @@ func (x *WorkerProblem) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WorkerProblem.ProtoReflect.Descriptor instead.
 func (*WorkerProblem) Descriptor() ([]byte, []int) {
-	return file_api_network_proto_rawDescGZIP(), []int{4}
+	return file_api_network_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *WorkerProblem) GetScope() ProblemScope {
@@ -496,7 +612,14 @@ const file_api_network_proto_rawDesc = "" +
 	"\rUpdateNetwork\x12=\n" +
 	"\raddress_range\x18\x01 \x01(\v2\x18.quorate.v1.AddressRangeR\faddressRange\x12.\n" +
 	"\x06tunnel\x18\x02 \x01(\x0e2\x16.quorate.v1.TunnelKindR\x06tunnel\x125\n" +
-	"\x17enable_routes_on_demand\x18\x03 \x01(\bR\x14enableRoutesOnDemand\"\xaa\x01\n" +
+	"\x17enable_routes_on_demand\x18\x03 \x01(\bR\x14enableRoutesOnDemand\"V\n" +
+	"\fNetworkShare\x12\x18\n" +
+	"\anetwork\x18\x01 \x01(\tR\anetwork\x12\x16\n" +
+	"\x06prefix\x18\x02 \x01(\tR\x06prefix\x12\x14\n" +
+	"\x05hosts\x18\x03 \x03(\tR\x05hosts\"B\n" +
+	"\x0eUnshareNetwork\x12\x18\n" +
+	"\anetwork\x18\x01 \x01(\tR\anetwork\x12\x16\n" +
+	"\x06prefix\x18\x02 \x01(\tR\x06prefix\"\xaa\x01\n" +
 	"\fWorkerTunnel\x12\x1d\n" +
 	"\n" +
 	"public_key\x18\x01 \x01(\fR\tpublicKey\x12\x12\n" +
@@ -533,15 +656,17 @@ func file_api_network_proto_rawDescGZIP() []byte {
 }
 
 var file_api_network_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_api_network_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_api_network_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_api_network_proto_goTypes = []any{
 	(TunnelKind)(0),         // 0: quorate.v1.TunnelKind
 	(ProblemScope)(0),       // 1: quorate.v1.ProblemScope
 	(*NetworkSettings)(nil), // 2: quorate.v1.NetworkSettings
 	(*AddressRange)(nil),    // 3: quorate.v1.AddressRange
 	(*UpdateNetwork)(nil),   // 4: quorate.v1.UpdateNetwork
-	(*WorkerTunnel)(nil),    // 5: quorate.v1.WorkerTunnel
-	(*WorkerProblem)(nil),   // 6: quorate.v1.WorkerProblem
+	(*NetworkShare)(nil),    // 5: quorate.v1.NetworkShare
+	(*UnshareNetwork)(nil),  // 6: quorate.v1.UnshareNetwork
+	(*WorkerTunnel)(nil),    // 7: quorate.v1.WorkerTunnel
+	(*WorkerProblem)(nil),   // 8: quorate.v1.WorkerProblem
 }
 var file_api_network_proto_depIdxs = []int32{
 	3, // 0: quorate.v1.NetworkSettings.address_range:type_name -> quorate.v1.AddressRange
@@ -569,7 +694,7 @@ func file_api_network_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_network_proto_rawDesc), len(file_api_network_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   5,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

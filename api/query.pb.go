@@ -66,6 +66,9 @@ const (
 	QueryKind_QUERY_KIND_REMOVED_SERVICES QueryKind = 160
 	// The same for secrets, and Query.secret.
 	QueryKind_QUERY_KIND_REMOVED_SECRETS QueryKind = 161
+	// QueryResult.network_shares by network and prefix. A key with a prefix gets those of its networks and of its services.
+	// From feature level 5.
+	QueryKind_QUERY_KIND_NETWORK_SHARES QueryKind = 230
 )
 
 // Enum value maps for QueryKind.
@@ -91,6 +94,7 @@ var (
 		101: "QUERY_KIND_VOLUME_INSTANCES",
 		160: "QUERY_KIND_REMOVED_SERVICES",
 		161: "QUERY_KIND_REMOVED_SECRETS",
+		230: "QUERY_KIND_NETWORK_SHARES",
 	}
 	QueryKind_value = map[string]int32{
 		"QUERY_KIND_UNSPECIFIED":      0,
@@ -113,6 +117,7 @@ var (
 		"QUERY_KIND_VOLUME_INSTANCES": 101,
 		"QUERY_KIND_REMOVED_SERVICES": 160,
 		"QUERY_KIND_REMOVED_SECRETS":  161,
+		"QUERY_KIND_NETWORK_SHARES":   230,
 	}
 )
 
@@ -903,6 +908,7 @@ type QueryResult struct {
 	VolumeInstances []*VolumeInstanceInfo `protobuf:"bytes,101,rep,name=volume_instances,json=volumeInstances,proto3" json:"volume_instances,omitempty"`
 	Tombstones      []*Tombstone          `protobuf:"bytes,160,rep,name=tombstones,proto3" json:"tombstones,omitempty"`
 	Regions         []*RegionInfo         `protobuf:"bytes,102,rep,name=regions,proto3" json:"regions,omitempty"`
+	NetworkShares   []*NetworkShare       `protobuf:"bytes,230,rep,name=network_shares,json=networkShares,proto3" json:"network_shares,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -1073,6 +1079,13 @@ func (x *QueryResult) GetTombstones() []*Tombstone {
 func (x *QueryResult) GetRegions() []*RegionInfo {
 	if x != nil {
 		return x.Regions
+	}
+	return nil
+}
+
+func (x *QueryResult) GetNetworkShares() []*NetworkShare {
+	if x != nil {
+		return x.NetworkShares
 	}
 	return nil
 }
@@ -3622,7 +3635,7 @@ const file_api_query_proto_rawDesc = "" +
 	"\x06volume\x18d \x01(\tR\x06volume\x12\x1b\n" +
 	"\tonly_lost\x18e \x01(\bR\bonlyLost\x12/\n" +
 	"\x11max_settled_count\x18f \x01(\rH\x00R\x0fmaxSettledCount\x88\x01\x01B\x14\n" +
-	"\x12_max_settled_count\"\xfe\a\n" +
+	"\x12_max_settled_count\"\xc0\b\n" +
 	"\vQueryResult\x12*\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x16.quorate.v1.ResultCodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12&\n" +
@@ -3647,7 +3660,8 @@ const file_api_query_proto_rawDesc = "" +
 	"\n" +
 	"tombstones\x18\xa0\x01 \x03(\v2\x15.quorate.v1.TombstoneR\n" +
 	"tombstones\x120\n" +
-	"\aregions\x18f \x03(\v2\x16.quorate.v1.RegionInfoR\aregions\"\x9f\x02\n" +
+	"\aregions\x18f \x03(\v2\x16.quorate.v1.RegionInfoR\aregions\x12@\n" +
+	"\x0enetwork_shares\x18\xe6\x01 \x03(\v2\x18.quorate.v1.NetworkShareR\rnetworkShares\"\x9f\x02\n" +
 	"\n" +
 	"RegionInfo\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12!\n" +
@@ -3894,7 +3908,7 @@ const file_api_query_proto_rawDesc = "" +
 	"\aaddress\x18\x05 \x01(\tR\aaddress\x12&\n" +
 	"\x05ports\x18\x06 \x03(\v2\x10.quorate.v1.PortR\x05ports\x12&\n" +
 	"\x0fhas_own_network\x18\a \x01(\bR\rhasOwnNetwork\x12!\n" +
-	"\ftask_address\x18\b \x01(\tR\vtaskAddress*\x9d\x04\n" +
+	"\ftask_address\x18\b \x01(\tR\vtaskAddress*\xbd\x04\n" +
 	"\tQueryKind\x12\x1a\n" +
 	"\x16QUERY_KIND_UNSPECIFIED\x10\x00\x12\x16\n" +
 	"\x12QUERY_KIND_CLUSTER\x10\x01\x12\x17\n" +
@@ -3916,7 +3930,8 @@ const file_api_query_proto_rawDesc = "" +
 	"\x12QUERY_KIND_VOLUMES\x10d\x12\x1f\n" +
 	"\x1bQUERY_KIND_VOLUME_INSTANCES\x10e\x12 \n" +
 	"\x1bQUERY_KIND_REMOVED_SERVICES\x10\xa0\x01\x12\x1f\n" +
-	"\x1aQUERY_KIND_REMOVED_SECRETS\x10\xa1\x01*\xa7\x02\n" +
+	"\x1aQUERY_KIND_REMOVED_SECRETS\x10\xa1\x01\x12\x1e\n" +
+	"\x19QUERY_KIND_NETWORK_SHARES\x10\xe6\x01*\xa7\x02\n" +
 	"\fRolloutState\x12\x16\n" +
 	"\x12ROLLOUT_STATE_NONE\x10\x00\x12\x1a\n" +
 	"\x16ROLLOUT_STATE_UPDATING\x10\x01\x12\x18\n" +
@@ -4038,20 +4053,21 @@ var file_api_query_proto_goTypes = []any{
 	(*Proposal)(nil),            // 37: quorate.v1.Proposal
 	(*VolumeInfo)(nil),          // 38: quorate.v1.VolumeInfo
 	(*VolumeInstanceInfo)(nil),  // 39: quorate.v1.VolumeInstanceInfo
-	(*ManagerSet)(nil),          // 40: quorate.v1.ManagerSet
-	(*NetworkSettings)(nil),     // 41: quorate.v1.NetworkSettings
-	(*VolumeClusterInfo)(nil),   // 42: quorate.v1.VolumeClusterInfo
-	(*Manager)(nil),             // 43: quorate.v1.Manager
-	(*ServiceSpec)(nil),         // 44: quorate.v1.ServiceSpec
-	(*JobStatus)(nil),           // 45: quorate.v1.JobStatus
-	(Runtime)(0),                // 46: quorate.v1.Runtime
-	(*WorkerSpec)(nil),          // 47: quorate.v1.WorkerSpec
-	(Availability)(0),           // 48: quorate.v1.Availability
-	(*WorkerTunnel)(nil),        // 49: quorate.v1.WorkerTunnel
-	(*WorkerProblem)(nil),       // 50: quorate.v1.WorkerProblem
-	(*VolumeStoreStatus)(nil),   // 51: quorate.v1.VolumeStoreStatus
-	(*Label)(nil),               // 52: quorate.v1.Label
-	(*Port)(nil),                // 53: quorate.v1.Port
+	(*NetworkShare)(nil),        // 40: quorate.v1.NetworkShare
+	(*ManagerSet)(nil),          // 41: quorate.v1.ManagerSet
+	(*NetworkSettings)(nil),     // 42: quorate.v1.NetworkSettings
+	(*VolumeClusterInfo)(nil),   // 43: quorate.v1.VolumeClusterInfo
+	(*Manager)(nil),             // 44: quorate.v1.Manager
+	(*ServiceSpec)(nil),         // 45: quorate.v1.ServiceSpec
+	(*JobStatus)(nil),           // 46: quorate.v1.JobStatus
+	(Runtime)(0),                // 47: quorate.v1.Runtime
+	(*WorkerSpec)(nil),          // 48: quorate.v1.WorkerSpec
+	(Availability)(0),           // 49: quorate.v1.Availability
+	(*WorkerTunnel)(nil),        // 50: quorate.v1.WorkerTunnel
+	(*WorkerProblem)(nil),       // 51: quorate.v1.WorkerProblem
+	(*VolumeStoreStatus)(nil),   // 52: quorate.v1.VolumeStoreStatus
+	(*Label)(nil),               // 53: quorate.v1.Label
+	(*Port)(nil),                // 54: quorate.v1.Port
 }
 var file_api_query_proto_depIdxs = []int32{
 	0,  // 0: quorate.v1.Query.kind:type_name -> quorate.v1.QueryKind
@@ -4074,55 +4090,56 @@ var file_api_query_proto_depIdxs = []int32{
 	39, // 17: quorate.v1.QueryResult.volume_instances:type_name -> quorate.v1.VolumeInstanceInfo
 	25, // 18: quorate.v1.QueryResult.tombstones:type_name -> quorate.v1.Tombstone
 	9,  // 19: quorate.v1.QueryResult.regions:type_name -> quorate.v1.RegionInfo
-	40, // 20: quorate.v1.ClusterInfo.managers:type_name -> quorate.v1.ManagerSet
-	14, // 21: quorate.v1.ClusterInfo.replacement:type_name -> quorate.v1.Replacement
-	12, // 22: quorate.v1.ClusterInfo.reporters:type_name -> quorate.v1.ReporterInfo
-	13, // 23: quorate.v1.ClusterInfo.fleet:type_name -> quorate.v1.FleetSummary
-	33, // 24: quorate.v1.ClusterInfo.reader:type_name -> quorate.v1.Operator
-	41, // 25: quorate.v1.ClusterInfo.network:type_name -> quorate.v1.NetworkSettings
-	42, // 26: quorate.v1.ClusterInfo.volumes:type_name -> quorate.v1.VolumeClusterInfo
-	11, // 27: quorate.v1.ClusterInfo.orchestration_pause:type_name -> quorate.v1.OrchestrationPause
-	43, // 28: quorate.v1.Replacement.newcomer:type_name -> quorate.v1.Manager
-	40, // 29: quorate.v1.Replacement.staged_managers:type_name -> quorate.v1.ManagerSet
-	44, // 30: quorate.v1.ServiceInfo.spec:type_name -> quorate.v1.ServiceSpec
-	1,  // 31: quorate.v1.ServiceInfo.rollout_state:type_name -> quorate.v1.RolloutState
-	16, // 32: quorate.v1.ServiceInfo.revisions:type_name -> quorate.v1.Revision
-	45, // 33: quorate.v1.ServiceInfo.job_status:type_name -> quorate.v1.JobStatus
-	44, // 34: quorate.v1.Revision.spec:type_name -> quorate.v1.ServiceSpec
-	2,  // 35: quorate.v1.Revision.outcome:type_name -> quorate.v1.RevisionOutcome
-	4,  // 36: quorate.v1.Cause.kind:type_name -> quorate.v1.CauseKind
-	3,  // 37: quorate.v1.TaskInfo.state:type_name -> quorate.v1.TaskState
-	17, // 38: quorate.v1.TaskInfo.cause:type_name -> quorate.v1.Cause
-	46, // 39: quorate.v1.TaskInfo.runtime:type_name -> quorate.v1.Runtime
-	21, // 40: quorate.v1.TaskInfo.end:type_name -> quorate.v1.TaskEnd
-	5,  // 41: quorate.v1.TaskEvent.reason:type_name -> quorate.v1.EndReason
-	46, // 42: quorate.v1.TaskEvent.runtime:type_name -> quorate.v1.Runtime
-	4,  // 43: quorate.v1.TaskEvent.cause_kind:type_name -> quorate.v1.CauseKind
-	19, // 44: quorate.v1.TaskHistoryPosition.replacements:type_name -> quorate.v1.TaskEvent
-	5,  // 45: quorate.v1.TaskEnd.reason:type_name -> quorate.v1.EndReason
-	47, // 46: quorate.v1.WorkerInfo.spec:type_name -> quorate.v1.WorkerSpec
-	48, // 47: quorate.v1.WorkerInfo.availability:type_name -> quorate.v1.Availability
-	49, // 48: quorate.v1.WorkerInfo.tunnel:type_name -> quorate.v1.WorkerTunnel
-	50, // 49: quorate.v1.WorkerInfo.problem:type_name -> quorate.v1.WorkerProblem
-	51, // 50: quorate.v1.WorkerInfo.volume_store:type_name -> quorate.v1.VolumeStoreStatus
-	52, // 51: quorate.v1.SecretInfo.labels:type_name -> quorate.v1.Label
-	24, // 52: quorate.v1.SecretInfo.versions:type_name -> quorate.v1.SecretVersionInfo
-	44, // 53: quorate.v1.Tombstone.service:type_name -> quorate.v1.ServiceSpec
-	23, // 54: quorate.v1.Tombstone.secret:type_name -> quorate.v1.SecretInfo
-	32, // 55: quorate.v1.Event.code:type_name -> quorate.v1.ResultCode
-	6,  // 56: quorate.v1.Event.stream:type_name -> quorate.v1.EventStream
-	27, // 57: quorate.v1.Event.changes:type_name -> quorate.v1.Change
-	19, // 58: quorate.v1.Event.task:type_name -> quorate.v1.TaskEvent
-	6,  // 59: quorate.v1.StreamInfo.stream:type_name -> quorate.v1.EventStream
-	28, // 60: quorate.v1.StreamInfo.head:type_name -> quorate.v1.StreamPosition
-	28, // 61: quorate.v1.StreamInfo.expired:type_name -> quorate.v1.StreamPosition
-	29, // 62: quorate.v1.EventHistory.streams:type_name -> quorate.v1.StreamInfo
-	53, // 63: quorate.v1.Endpoint.ports:type_name -> quorate.v1.Port
-	64, // [64:64] is the sub-list for method output_type
-	64, // [64:64] is the sub-list for method input_type
-	64, // [64:64] is the sub-list for extension type_name
-	64, // [64:64] is the sub-list for extension extendee
-	0,  // [0:64] is the sub-list for field type_name
+	40, // 20: quorate.v1.QueryResult.network_shares:type_name -> quorate.v1.NetworkShare
+	41, // 21: quorate.v1.ClusterInfo.managers:type_name -> quorate.v1.ManagerSet
+	14, // 22: quorate.v1.ClusterInfo.replacement:type_name -> quorate.v1.Replacement
+	12, // 23: quorate.v1.ClusterInfo.reporters:type_name -> quorate.v1.ReporterInfo
+	13, // 24: quorate.v1.ClusterInfo.fleet:type_name -> quorate.v1.FleetSummary
+	33, // 25: quorate.v1.ClusterInfo.reader:type_name -> quorate.v1.Operator
+	42, // 26: quorate.v1.ClusterInfo.network:type_name -> quorate.v1.NetworkSettings
+	43, // 27: quorate.v1.ClusterInfo.volumes:type_name -> quorate.v1.VolumeClusterInfo
+	11, // 28: quorate.v1.ClusterInfo.orchestration_pause:type_name -> quorate.v1.OrchestrationPause
+	44, // 29: quorate.v1.Replacement.newcomer:type_name -> quorate.v1.Manager
+	41, // 30: quorate.v1.Replacement.staged_managers:type_name -> quorate.v1.ManagerSet
+	45, // 31: quorate.v1.ServiceInfo.spec:type_name -> quorate.v1.ServiceSpec
+	1,  // 32: quorate.v1.ServiceInfo.rollout_state:type_name -> quorate.v1.RolloutState
+	16, // 33: quorate.v1.ServiceInfo.revisions:type_name -> quorate.v1.Revision
+	46, // 34: quorate.v1.ServiceInfo.job_status:type_name -> quorate.v1.JobStatus
+	45, // 35: quorate.v1.Revision.spec:type_name -> quorate.v1.ServiceSpec
+	2,  // 36: quorate.v1.Revision.outcome:type_name -> quorate.v1.RevisionOutcome
+	4,  // 37: quorate.v1.Cause.kind:type_name -> quorate.v1.CauseKind
+	3,  // 38: quorate.v1.TaskInfo.state:type_name -> quorate.v1.TaskState
+	17, // 39: quorate.v1.TaskInfo.cause:type_name -> quorate.v1.Cause
+	47, // 40: quorate.v1.TaskInfo.runtime:type_name -> quorate.v1.Runtime
+	21, // 41: quorate.v1.TaskInfo.end:type_name -> quorate.v1.TaskEnd
+	5,  // 42: quorate.v1.TaskEvent.reason:type_name -> quorate.v1.EndReason
+	47, // 43: quorate.v1.TaskEvent.runtime:type_name -> quorate.v1.Runtime
+	4,  // 44: quorate.v1.TaskEvent.cause_kind:type_name -> quorate.v1.CauseKind
+	19, // 45: quorate.v1.TaskHistoryPosition.replacements:type_name -> quorate.v1.TaskEvent
+	5,  // 46: quorate.v1.TaskEnd.reason:type_name -> quorate.v1.EndReason
+	48, // 47: quorate.v1.WorkerInfo.spec:type_name -> quorate.v1.WorkerSpec
+	49, // 48: quorate.v1.WorkerInfo.availability:type_name -> quorate.v1.Availability
+	50, // 49: quorate.v1.WorkerInfo.tunnel:type_name -> quorate.v1.WorkerTunnel
+	51, // 50: quorate.v1.WorkerInfo.problem:type_name -> quorate.v1.WorkerProblem
+	52, // 51: quorate.v1.WorkerInfo.volume_store:type_name -> quorate.v1.VolumeStoreStatus
+	53, // 52: quorate.v1.SecretInfo.labels:type_name -> quorate.v1.Label
+	24, // 53: quorate.v1.SecretInfo.versions:type_name -> quorate.v1.SecretVersionInfo
+	45, // 54: quorate.v1.Tombstone.service:type_name -> quorate.v1.ServiceSpec
+	23, // 55: quorate.v1.Tombstone.secret:type_name -> quorate.v1.SecretInfo
+	32, // 56: quorate.v1.Event.code:type_name -> quorate.v1.ResultCode
+	6,  // 57: quorate.v1.Event.stream:type_name -> quorate.v1.EventStream
+	27, // 58: quorate.v1.Event.changes:type_name -> quorate.v1.Change
+	19, // 59: quorate.v1.Event.task:type_name -> quorate.v1.TaskEvent
+	6,  // 60: quorate.v1.StreamInfo.stream:type_name -> quorate.v1.EventStream
+	28, // 61: quorate.v1.StreamInfo.head:type_name -> quorate.v1.StreamPosition
+	28, // 62: quorate.v1.StreamInfo.expired:type_name -> quorate.v1.StreamPosition
+	29, // 63: quorate.v1.EventHistory.streams:type_name -> quorate.v1.StreamInfo
+	54, // 64: quorate.v1.Endpoint.ports:type_name -> quorate.v1.Port
+	65, // [65:65] is the sub-list for method output_type
+	65, // [65:65] is the sub-list for method input_type
+	65, // [65:65] is the sub-list for extension type_name
+	65, // [65:65] is the sub-list for extension extendee
+	0,  // [0:65] is the sub-list for field type_name
 }
 
 func init() { file_api_query_proto_init() }

@@ -192,6 +192,13 @@ func (m *QueryResult) CloneVT() *QueryResult {
 		}
 		r.Regions = tmpContainer
 	}
+	if rhs := m.NetworkShares; rhs != nil {
+		tmpContainer := make([]*NetworkShare, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.NetworkShares = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1246,6 +1253,23 @@ func (this *QueryResult) EqualVT(that *QueryResult) bool {
 			}
 			if q == nil {
 				q = &Tombstone{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
+	if len(this.NetworkShares) != len(that.NetworkShares) {
+		return false
+	}
+	for i, vx := range this.NetworkShares {
+		vy := that.NetworkShares[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &NetworkShare{}
+			}
+			if q == nil {
+				q = &NetworkShare{}
 			}
 			if !p.EqualVT(q) {
 				return false
@@ -2663,6 +2687,20 @@ func (m *QueryResult) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.NetworkShares) > 0 {
+		for iNdEx := len(m.NetworkShares) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.NetworkShares[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0xe
+			i--
+			dAtA[i] = 0xb2
+		}
 	}
 	if len(m.Tombstones) > 0 {
 		for iNdEx := len(m.Tombstones) - 1; iNdEx >= 0; iNdEx-- {
@@ -5312,6 +5350,12 @@ func (m *QueryResult) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if len(m.NetworkShares) > 0 {
+		for _, e := range m.NetworkShares {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -7707,6 +7751,40 @@ func (m *QueryResult) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Tombstones = append(m.Tombstones, &Tombstone{})
 			if err := m.Tombstones[len(m.Tombstones)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 230:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NetworkShares", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.NetworkShares = append(m.NetworkShares, &NetworkShare{})
+			if err := m.NetworkShares[len(m.NetworkShares)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

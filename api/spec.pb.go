@@ -1718,7 +1718,10 @@ type NetworkAttachment struct {
 	// Further names of the service on this network.
 	Aliases []string `protobuf:"bytes,2,rep,name=aliases,proto3" json:"aliases,omitempty"`
 	// A task whose networks are all internal cannot reach addresses outside them.
-	Internal      bool `protobuf:"varint,3,opt,name=internal,proto3" json:"internal,omitempty"`
+	Internal bool `protobuf:"varint,3,opt,name=internal,proto3" json:"internal,omitempty"`
+	// Each deploy sets this if a NetworkShare covers the service, and otherwise clears it. A guest and the other members reach each
+	// other, but guests do not reach guests. Its aliases, internal and host name have no effect on the network. From feature level 5.
+	Guest         bool `protobuf:"varint,230,opt,name=guest,proto3" json:"guest,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1770,6 +1773,13 @@ func (x *NetworkAttachment) GetAliases() []string {
 func (x *NetworkAttachment) GetInternal() bool {
 	if x != nil {
 		return x.Internal
+	}
+	return false
+}
+
+func (x *NetworkAttachment) GetGuest() bool {
+	if x != nil {
+		return x.Guest
 	}
 	return false
 }
@@ -3207,11 +3217,12 @@ const file_api_spec_proto_rawDesc = "" +
 	"\acontent\x18\x03 \x01(\fR\acontent\x12\x10\n" +
 	"\x03uid\x18\x04 \x01(\rR\x03uid\x12\x10\n" +
 	"\x03gid\x18\x05 \x01(\rR\x03gid\x12\x12\n" +
-	"\x04mode\x18\x06 \x01(\rR\x04mode\"]\n" +
+	"\x04mode\x18\x06 \x01(\rR\x04mode\"t\n" +
 	"\x11NetworkAttachment\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaliases\x18\x02 \x03(\tR\aaliases\x12\x1a\n" +
-	"\binternal\x18\x03 \x01(\bR\binternal\"C\n" +
+	"\binternal\x18\x03 \x01(\bR\binternal\x12\x15\n" +
+	"\x05guest\x18\xe6\x01 \x01(\bR\x05guest\"C\n" +
 	"\x05Grant\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12 \n" +
 	"\vpermissions\x18\x02 \x03(\tR\vpermissions\"\xd0\x02\n" +

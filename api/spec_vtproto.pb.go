@@ -398,6 +398,7 @@ func (m *NetworkAttachment) CloneVT() *NetworkAttachment {
 	r := new(NetworkAttachment)
 	r.Name = m.Name
 	r.Internal = m.Internal
+	r.Guest = m.Guest
 	if rhs := m.Aliases; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -1496,6 +1497,9 @@ func (this *NetworkAttachment) EqualVT(that *NetworkAttachment) bool {
 		}
 	}
 	if this.Internal != that.Internal {
+		return false
+	}
+	if this.Guest != that.Guest {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3248,6 +3252,18 @@ func (m *NetworkAttachment) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Guest {
+		i--
+		if m.Guest {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xe
+		i--
+		dAtA[i] = 0xb0
+	}
 	if m.Internal {
 		i--
 		if m.Internal {
@@ -4837,6 +4853,9 @@ func (m *NetworkAttachment) SizeVT() (n int) {
 	}
 	if m.Internal {
 		n += 2
+	}
+	if m.Guest {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8506,6 +8525,26 @@ func (m *NetworkAttachment) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Internal = bool(v != 0)
+		case 230:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Guest", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Guest = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -95,7 +95,7 @@ func countItems(kind api.QueryKind, result *api.QueryResult) int {
 	}
 	return len(result.Tasks) + len(result.Workers) + len(result.Operators) + len(result.JoinTokens) +
 		len(result.Secrets) + len(result.Events) + len(result.Endpoints) + len(result.Grants) + len(result.Proposals) +
-		len(result.Volumes) + len(result.VolumeInstances) + len(result.Tombstones)
+		len(result.Volumes) + len(result.VolumeInstances) + len(result.Tombstones) + len(result.NetworkShares)
 }
 
 // GetCluster returns the manager set, the cluster time and a summary of the fleet.

@@ -90,6 +90,7 @@ func (s *State) applyAdmittedOperation(request *request, operation *api.Operatio
 			return admission.checkGrant(fallback) == nil && (!s.isBounded(request.signer) || !store.ExceedsFootprint(fallback.Task, produced.Task))
 		})
 		request.scanCost += s.orchestrator.TakeScanCost()
+		admission.warnOfRejectedLabels(produced)
 	}
 	return admission.admitSpec(produced, previous.GetStack())
 }
@@ -134,7 +135,7 @@ func (a specAdmission) checkGrant(produced *api.ServiceSpec) error {
 	if produced.GetTask().IsContainer() {
 		missing = append(a.state.getPermissionRules().listMissing(produced.Task, grant.GetPermissions()), missing...)
 	}
-	return newMissingGrantError(produced.GetName(), missing)
+	return cmp.Or(newMissingGrantError(produced.GetName(), missing), a.checkShares(produced))
 }
 
 func newMissingGrantError(service string, missing []string) error {

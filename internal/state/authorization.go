@@ -14,10 +14,11 @@ type authority struct {
 	// operator is nil for a join token.
 	operator *api.Operator
 	scope    spec.Scope
+	cluster  *clusterContext
 }
 
 func (c *clusterContext) getAuthority(operator *api.Operator) authority {
-	return authority{operator, spec.Scope{Prefix: operator.GetServicePrefix(), MatchesPartialParts: c.IsBelowLevel3()}}
+	return authority{operator, spec.Scope{Prefix: operator.GetServicePrefix(), MatchesPartialParts: c.IsBelowLevel3()}, c}
 }
 
 // checkOperation checks the role, and the names that operation uses. signerName is that of the operator or join token.
@@ -52,6 +53,14 @@ func (a authority) checkName(name string) error {
 		a.operator.Name, a.scope.Prefix, name)
 }
 
+// checkRequestedNames is checkSpecNames for a spec whose guest attachments no deploy has marked yet.
+func (a authority) checkRequestedNames(service *api.ServiceSpec) error {
+	if a.scope.Prefix == "" {
+		return nil
+	}
+	return a.checkSpecNames(spec.MarkGuests(service, a.cluster.Fleet().FindShare))
+}
+
 // checkSpecNames checks the name of service, and the names that it shares with other services.
 func (a authority) checkSpecNames(service *api.ServiceSpec) error {
 	if a.scope.Prefix == "" {
@@ -77,7 +86,7 @@ func (a authority) checkStack(stack, previousStack string) error {
 // sharedObject is something that a task shares with every task that names it.
 type sharedObject struct{ kind, name string }
 
-// listSharedObjects omits external volumes, which need a grant instead.
+// listSharedObjects omits external volumes, which need a grant instead, and the networks of a guest, which need a share.
 func listSharedObjects(task *api.TaskSpec) (objects []sharedObject) {
 	// A task can print its secrets, so using one is equivalent to reading it.
 	for _, reference := range task.GetSecrets() {
@@ -89,7 +98,9 @@ func listSharedObjects(task *api.TaskSpec) (objects []sharedObject) {
 		}
 	}
 	for _, network := range task.GetNetworks() {
-		objects = append(objects, sharedObject{"network", network.GetName()})
+		if !network.GetGuest() {
+			objects = append(objects, sharedObject{"network", network.GetName()})
+		}
 	}
 	return objects
 }

@@ -18,11 +18,14 @@ type clusterContext struct {
 	managers *certificate.Managers
 	// orchestrator holds the services, tasks and workers.
 	orchestrator *orchestrator.Orchestrator
+	// networkShares is empty below feature level 5.
+	networkShares query.NetworkShares
 }
 
 func (c *clusterContext) fork() clusterContext {
 	fork := *c
 	fork.header, fork.orchestrator = c.header.CloneVT(), c.orchestrator.Fork()
+	fork.networkShares = c.networkShares.Fork()
 	return fork
 }
 
@@ -58,7 +61,7 @@ func (c *clusterContext) Fleet() *query.Reader {
 	if c.orchestrator == nil {
 		return nil
 	}
-	return query.NewReader(c.getStore())
+	return query.NewReader(c.getStore()).WithShares(&c.networkShares)
 }
 
 func (c *clusterContext) getStore() *store.Store { return c.orchestrator.Store() }

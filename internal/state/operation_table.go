@@ -18,7 +18,7 @@ var operationTable []operationDefinition[*api.Operation]
 func init() {
 	operationTable = slices.Concat(addRestoreOperation(addRolloutOperations(defineServiceOperations())), defineWorkerOperations(), defineSecretOperations(),
 		defineAccessOperations(), defineProposalOperations(), defineClusterOperations(), defineVolumeOperations(), defineTombstoneOperations(),
-		definePauseOperations(), defineJobOperations())
+		definePauseOperations(), defineJobOperations(), defineShareOperations())
 }
 
 const (
@@ -46,13 +46,13 @@ func defineServiceOperations() []operationDefinition[*api.Operation] {
 			getTarget: func(deploy *api.DeployService) string { return deploy.GetSpec().GetName() },
 			// The early check keeps a rejection from revealing whether another team's secret exists.
 			authorize: func(signer authority, deploy *api.DeployService) error {
-				return signer.checkSpecNames(deploy.GetSpec())
+				return signer.checkRequestedNames(deploy.GetSpec())
 			},
 			apply: func(s *State, r *request, deploy *api.DeployService) error {
 				if err := cmp.Or(s.checkExpectedRevision(deploy), s.checkLevel2DeployGrant(r.command.ID, deploy)); err != nil {
 					return err
 				}
-				return r.recordVersion(s.orchestrator.DeployService(r.command.ID, deploy, s.getSecrets().resolveSecret))
+				return r.recordVersion(s.orchestrator.DeployService(r.command.ID, s.markGuests(deploy), s.getSecrets().resolveSecret))
 			},
 			summarize:     func(deploy *api.DeployService) string { return "image " + deploy.GetSpec().GetTask().GetImage() },
 			captureFields: (*State).captureServiceFields,

@@ -200,6 +200,9 @@ func listSubjects(proposal *api.Proposal) (subjects []string) {
 		if subject == "operator" || subject == "grant" {
 			subject += " " + getTarget(operation)
 		}
+		if share, unshare := operation.GetShareNetwork(), operation.GetUnshareNetwork(); share != nil || unshare != nil {
+			subject = "share of network " + getTarget(operation) + " with prefix " + share.GetPrefix() + unshare.GetPrefix()
+		}
 		subjects = append(subjects, subject)
 	}
 	return subjects

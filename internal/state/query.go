@@ -106,6 +106,8 @@ func (s *State) runQuery(archive history.Archive, reader certificate.PublicKey, 
 		return result, s.queryTombstones(s.getAuthority(operator), query, result)
 	case api.QueryKind_QUERY_KIND_GRANTS:
 		s.getAccess().queryGrants(s.getAuthority(operator).scope, query, result)
+	case api.QueryKind_QUERY_KIND_NETWORK_SHARES:
+		s.queryNetworkShares(s.getAuthority(operator).scope, query, result)
 	case api.QueryKind_QUERY_KIND_PROPOSALS:
 		return result, s.getAccess().queryProposals(operator, query, result)
 	case api.QueryKind_QUERY_KIND_EVENTS:

@@ -45,7 +45,7 @@ func (s *State) listTables() []hashedTable {
 		return tables[:level1TableCount]
 	}
 	if !s.IsBelowLevel5() {
-		tables = append(tables, &s.witnesses.volumeClaims, &s.logReaders, &s.tombstones.rows, &s.tombstones.payloads)
+		tables = append(tables, &s.witnesses.volumeClaims, &s.logReaders, &s.tombstones.rows, &s.tombstones.payloads, &s.networkShares)
 	}
 	return tables
 }

@@ -86,6 +86,7 @@ func ReadSnapshot(input io.Reader) (*State, error) {
 		table.ReadSnapshot(reader, &s.logReaders)
 		table.ReadSnapshot(reader, &s.tombstones.rows)
 		table.ReadSnapshot(reader, &s.tombstones.payloads)
+		table.ReadSnapshot(reader, &s.networkShares)
 	}
 	if s.history = history.New(); !s.IsLevel1() {
 		copy(s.writesHash[:], reader.ReadBytes())
@@ -142,6 +143,9 @@ func (s *State) rebuildIndexes() (err error) {
 		s.getStore().TrackPrefix(operator.ServicePrefix, 1)
 	}
 	if err := s.tombstones.rebuildIndexes(); err != nil {
+		return err
+	}
+	if err := s.validateNetworkShares(); err != nil {
 		return err
 	}
 	s.operators.rebuildIndex()

@@ -49,7 +49,7 @@ func (s *Stack) listMissingNetworks(services []*api.ServiceInfo, prefix string) 
 		case slices.ContainsFunc(services, func(service *api.ServiceInfo) bool { return isAttached(service.Spec, name) }):
 		case !spec.Scope{Prefix: prefix}.Covers(name):
 			problems = append(problems, fmt.Errorf("external network %q is outside this key's prefix %q, so the stack cannot join it: "+
-				"ask an administrator to attach the services on it to a network of this stack", name, prefix))
+				"an administrator can run `quorate network share %[1]s --prefix %[2]s`", name, prefix))
 		default:
 			problems = append(problems, fmt.Errorf("external network %q does not exist, because no service that this key sees is attached to it: "+
 				"correct its name or, to create it with this stack, declare it with `name: %[1]s` instead of `external`", name))

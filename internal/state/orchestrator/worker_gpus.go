@@ -11,7 +11,7 @@ import (
 
 // setGPUCount returns current, the spec of w, with count GPUs. No task may have one of those that it removes.
 func setGPUCount(w *store.Worker, current *api.WorkerSpec, count uint32) (*api.WorkerSpec, error) {
-	if usedCount := bits.Len64(w.GetUsedGPUMask()); int(count) < usedCount {
+	if usedCount := bits.Len64(w.GetUsedGPUMask()); count < uint32(usedCount) {
 		return nil, rejection.New(api.ResultCode_RESULT_CODE_CONFLICT,
 			"a task on worker %q has GPU %d, so the count cannot fall to %d; drain the worker first", current.GetName(), usedCount-1, count)
 	}

@@ -12,6 +12,8 @@ type Reader struct {
 	store *store.Store
 	// scheduler explains why tasks are pending.
 	scheduler scheduler.Scheduler
+	// shares is nil without WithShares.
+	shares *NetworkShares
 }
 
 // NewReader returns a reader of st.

@@ -1,12 +1,31 @@
 package query
 
 import (
+	"slices"
+
 	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/internal/state/spec"
 	"github.com/quorate/quorate/internal/state/store"
 )
 
 // listSwarmLabels returns the labels of s in a Swarm view. networks holds the sorted networks of that view on which s has a name.
 // It is called for each service at each build, so the result may depend on any committed state. The caller does not modify it.
-func (q *Reader) listSwarmLabels(s *store.Service, _ []string) []*api.Label {
-	return s.Config.Spec.GetLabels()
+func (q *Reader) listSwarmLabels(s *store.Service, networks []string) []*api.Label {
+	labels := s.Config.Spec.GetLabels()
+	isMember, isGuest, isAllowed := false, false, true
+	for _, attachment := range s.Config.Spec.GetTask().GetNetworks() {
+		switch {
+		case !slices.Contains(networks, attachment.GetName()):
+		case attachment.GetGuest():
+			share := q.FindShare(attachment.GetName(), s.GetName())
+			isGuest, isAllowed = true, isAllowed && share != nil && spec.CheckGuestLabels(labels, share) == nil
+		default:
+			isMember = true
+		}
+	}
+	if isMember && !isGuest {
+		return labels
+	}
+	// If only its earlier tasks are on networks, the labels are those of a key that may have no right to them.
+	return spec.FilterGuestLabels(labels, isGuest && isAllowed)
 }

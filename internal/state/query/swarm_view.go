@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/internal/state/spec"
 	"github.com/quorate/quorate/internal/state/store"
 	"github.com/quorate/quorate/internal/wire/directory"
 	"github.com/quorate/quorate/internal/wire/workerpb"
@@ -88,7 +89,10 @@ func (q *Reader) ListSwarmNetworks(workerIndex uint32, taskID uint64) (networks 
 		return nil, false
 	}
 	for _, network := range t.Template.Spec.GetNetworks() {
-		networks = append(networks, network.GetName())
+		// A guest must see neither the other guests nor the labels of the members.
+		if !network.GetGuest() {
+			networks = append(networks, network.GetName())
+		}
 	}
 	slices.Sort(networks)
 	return networks, true
@@ -207,6 +211,7 @@ func (q *Reader) encodeSwarmService(s *store.Service, networks []string, labels 
 		Ports: serviceSpec.GetTask().GetPorts(), Networks: networks,
 		VirtualAddress: directory.GetServiceAddress(q.store.Network.GetAddressRange(), s.ID),
 	}
+	described.GuestNetworks = slices.DeleteFunc(slices.Clone(networks), func(network string) bool { return !spec.IsGuestOf(serviceSpec.GetTask(), network) })
 	described.RolloutState, _ = s.DescribeRollout()
 	var templates []*store.Template
 	var info api.TaskInfo

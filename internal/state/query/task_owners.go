@@ -21,6 +21,9 @@ func (q *Reader) FindTaskOwner(taskName directory.Query) (owner directory.Query,
 	}
 	owner = taskName
 	owner.Name = stable.ToLower(t.Template.ServiceName)
+	if _, isGuestScope := directory.ParseScope(owner.Scope); isGuestScope {
+		owner.Name = directory.FormatGuestName(owner.Name)
+	}
 	value, found := owner.FindEndpoint(q.store.Trees.Directory, t.ID)
 	var endpoint workerpb.DirectoryEndpoint
 	if !found && endpoint.UnmarshalVT(value) == nil && endpoint.Hostname != "" {

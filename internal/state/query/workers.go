@@ -5,6 +5,7 @@ import (
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/internal/wire/directory"
 	"github.com/quorate/quorate/internal/wire/statepb"
 )
 
@@ -13,7 +14,7 @@ func (q *Reader) ListWorkerNetworks(index uint32) iter.Seq[string] {
 	return func(yield func(string) bool) {
 		for t := range q.store.Workers.Get(index).Tasks.All() {
 			for _, attachment := range t.Template.GetAttachments() {
-				if attachment.IsNetwork() && !yield(attachment.Scope) {
+				if network, _ := directory.ParseScope(attachment.Scope); attachment.IsNetwork() && !yield(network) {
 					return
 				}
 			}

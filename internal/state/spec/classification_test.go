@@ -26,7 +26,7 @@ var safeFields = map[string]string{
 	"Ulimit":            "soft",
 	"Mount":             "target no_copy tmpfs_size_bytes tmpfs_mode scope instance instance_mode sharing_all",
 	"ConfigFile":        "name target content uid gid mode",
-	"NetworkAttachment": "aliases internal",
+	"NetworkAttachment": "aliases internal guest",
 	"SecretReference":   "target version digest directory uid gid mode registry_credentials alternate_version alternate_digest",
 	"Port":              "target",
 	"HealthCheck": `command http_port http_path tcp_port interval_ms timeout_ms retries start_period_ms image_command

@@ -50,7 +50,7 @@ func partitionSelections(selections, sorted []directory.Selection) (contained, o
 // listAttachments returns the sorted attachments of the tasks of t.
 func (t *Template) listAttachments() (attachments []directory.Selection) {
 	for _, network := range t.Spec.GetNetworks() {
-		attachments = append(attachments, directory.Selection{Scope: network.GetName()})
+		attachments = append(attachments, directory.Selection{Scope: getOwnScope(network)})
 	}
 	for _, port := range listIngressPorts(t.Spec) {
 		attachments = append(attachments, directory.Selection{Scope: directory.IngressScope, Name: directory.FormatIngressName(port)})

@@ -23,12 +23,24 @@ func listIngressPorts(taskSpec *api.TaskSpec) (ports []*api.Port) {
 	return ports
 }
 
+// getOwnScope returns the scope in which the tasks with attachment have their endpoints.
+func getOwnScope(attachment *api.NetworkAttachment) string {
+	if attachment.GetGuest() {
+		return directory.GetGuestScope(attachment.GetName())
+	}
+	return attachment.GetName()
+}
+
 // listNames returns the names under which a service with template t, which may be nil, is reachable.
 func (t *Template) listNames() (names []directory.Selection) {
 	if t == nil {
 		return nil
 	}
 	for _, network := range t.Spec.GetNetworks() {
+		if network.GetGuest() {
+			names = append(names, directory.Selection{Scope: getOwnScope(network), Name: directory.FormatGuestName(stable.ToLower(t.ServiceName))})
+			continue
+		}
 		for _, name := range append([]string{t.ServiceName}, network.GetAliases()...) {
 			names = append(names, directory.Selection{Scope: network.GetName(), Name: stable.ToLower(name)})
 		}
@@ -42,13 +54,16 @@ func (t *Template) listNames() (names []directory.Selection) {
 // GetAttachments returns the networks and the ingress ports of t. The caller must not modify them.
 func (t *Template) GetAttachments() []directory.Selection { return t.attachments }
 
-// listInternalNames returns directory.InternalName for each network that t, which may be nil, declares internal.
-func (t *Template) listInternalNames() (names []directory.Selection) {
+// listMarkerNames returns directory.GuestsName for each network of which t, which may be nil, is a guest, and
+// directory.InternalName for each other one that it declares internal.
+func (t *Template) listMarkerNames() (names []directory.Selection) {
 	if t == nil || !t.Spec.IsContainer() {
 		return nil
 	}
 	for _, network := range t.Spec.GetNetworks() {
-		if network.GetInternal() {
+		if network.GetGuest() {
+			names = append(names, directory.Selection{Scope: network.GetName(), Name: directory.GuestsName})
+		} else if network.GetInternal() {
 			names = append(names, directory.Selection{Scope: network.GetName(), Name: directory.InternalName})
 		}
 	}
@@ -94,7 +109,9 @@ func (st *Store) publishEndpoint(s *Service, subject, next *Task) {
 		return
 	}
 	for _, network := range taskSpec.GetNetworks() {
-		st.writeHostname(directory.Selection{Scope: network.GetName(), Name: endpoint.Hostname}, key, value)
+		if !network.GetGuest() {
+			st.writeHostname(directory.Selection{Scope: network.GetName(), Name: endpoint.Hostname}, key, value)
+		}
 	}
 }
 

@@ -37,10 +37,10 @@ func (st *Store) PublishService(s *Service) {
 		// The prefix keeps a worker of feature level 2 from taking the leaf for a service without endpoints.
 		internalKey := directory.EncodeID(directory.HostsID) + directory.EncodeID(s.ID)
 		if p.config != nil {
-			st.Trees.writeNames(internalKey, p.config.Template.listInternalNames(), nil, nil)
+			st.Trees.writeNames(internalKey, p.config.Template.listMarkerNames(), nil, nil)
 		}
 		if config != nil {
-			st.Trees.writeNames(internalKey, config.Template.listInternalNames(), []byte{}, nil)
+			st.Trees.writeNames(internalKey, config.Template.listMarkerNames(), []byte{}, nil)
 		}
 	}
 	entries := st.listDirectoryEntries(s)

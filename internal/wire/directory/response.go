@@ -114,7 +114,8 @@ func (r *Response) hasNetwork(name string) bool {
 			r.networks[network] = true
 		}
 	}
-	return r.networks[name]
+	network, _ := ParseScope(name)
+	return r.networks[network]
 }
 
 // addMissingTaskOwners adds the owners of the tasks that request names, except those that it queries itself. Their proofs

@@ -163,9 +163,11 @@ type SwarmService struct {
 	Ports          []*api.Port            `protobuf:"bytes,10,rep,name=ports,proto3" json:"ports,omitempty"`
 	VirtualAddress uint32                 `protobuf:"fixed32,11,opt,name=virtual_address,json=virtualAddress,proto3" json:"virtual_address,omitempty"`
 	// Only those of the view.
-	Networks      []string         `protobuf:"bytes,12,rep,name=networks,proto3" json:"networks,omitempty"`
-	RolloutState  api.RolloutState `protobuf:"varint,13,opt,name=rollout_state,json=rolloutState,proto3,enum=quorate.v1.RolloutState" json:"rollout_state,omitempty"`
-	Templates     []*SwarmTemplate `protobuf:"bytes,14,rep,name=templates,proto3" json:"templates,omitempty"`
+	Networks     []string         `protobuf:"bytes,12,rep,name=networks,proto3" json:"networks,omitempty"`
+	RolloutState api.RolloutState `protobuf:"varint,13,opt,name=rollout_state,json=rolloutState,proto3,enum=quorate.v1.RolloutState" json:"rollout_state,omitempty"`
+	Templates    []*SwarmTemplate `protobuf:"bytes,14,rep,name=templates,proto3" json:"templates,omitempty"`
+	// Those of networks of which the service is a guest.
+	GuestNetworks []string `protobuf:"bytes,230,rep,name=guest_networks,json=guestNetworks,proto3" json:"guest_networks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -294,6 +296,13 @@ func (x *SwarmService) GetRolloutState() api.RolloutState {
 func (x *SwarmService) GetTemplates() []*SwarmTemplate {
 	if x != nil {
 		return x.Templates
+	}
+	return nil
+}
+
+func (x *SwarmService) GetGuestNetworks() []string {
+	if x != nil {
+		return x.GuestNetworks
 	}
 	return nil
 }
@@ -737,7 +746,7 @@ const file_internal_wire_workerpb_swarm_view_proto_rawDesc = "" +
 	"\fSwarmNetwork\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1f\n" +
 	"\vis_internal\x18\x02 \x01(\bR\n" +
-	"isInternal\"\xda\x03\n" +
+	"isInternal\"\x82\x04\n" +
 	"\fSwarmService\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x14\n" +
@@ -753,7 +762,8 @@ const file_internal_wire_workerpb_swarm_view_proto_rawDesc = "" +
 	"\x0fvirtual_address\x18\v \x01(\aR\x0evirtualAddress\x12\x1a\n" +
 	"\bnetworks\x18\f \x03(\tR\bnetworks\x12=\n" +
 	"\rrollout_state\x18\r \x01(\x0e2\x18.quorate.v1.RolloutStateR\frolloutState\x127\n" +
-	"\ttemplates\x18\x0e \x03(\v2\x19.quorate.v1.SwarmTemplateR\ttemplates\"\x91\x01\n" +
+	"\ttemplates\x18\x0e \x03(\v2\x19.quorate.v1.SwarmTemplateR\ttemplates\x12&\n" +
+	"\x0eguest_networks\x18\xe6\x01 \x03(\tR\rguestNetworks\"\x91\x01\n" +
 	"\rSwarmTemplate\x12\x1a\n" +
 	"\bnetworks\x18\x01 \x03(\tR\bnetworks\x12<\n" +
 	"\x10container_labels\x18\x02 \x03(\v2\x11.quorate.v1.LabelR\x0fcontainerLabels\x12&\n" +

@@ -124,6 +124,11 @@ func (m *SwarmService) CloneVT() *SwarmService {
 		}
 		r.Templates = tmpContainer
 	}
+	if rhs := m.GuestNetworks; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.GuestNetworks = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -490,6 +495,15 @@ func (this *SwarmService) EqualVT(that *SwarmService) bool {
 			if !p.EqualVT(q) {
 				return false
 			}
+		}
+	}
+	if len(this.GuestNetworks) != len(that.GuestNetworks) {
+		return false
+	}
+	for i, vx := range this.GuestNetworks {
+		vy := that.GuestNetworks[i]
+		if vx != vy {
+			return false
 		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -889,6 +903,17 @@ func (m *SwarmService) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.GuestNetworks) > 0 {
+		for iNdEx := len(m.GuestNetworks) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.GuestNetworks[iNdEx])
+			copy(dAtA[i:], m.GuestNetworks[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.GuestNetworks[iNdEx])))
+			i--
+			dAtA[i] = 0xe
+			i--
+			dAtA[i] = 0xb2
+		}
 	}
 	if len(m.Templates) > 0 {
 		for iNdEx := len(m.Templates) - 1; iNdEx >= 0; iNdEx-- {
@@ -1502,6 +1527,12 @@ func (m *SwarmService) SizeVT() (n int) {
 		for _, e := range m.Templates {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if len(m.GuestNetworks) > 0 {
+		for _, s := range m.GuestNetworks {
+			l = len(s)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
 	n += len(m.unknownFields)
@@ -2357,6 +2388,38 @@ func (m *SwarmService) UnmarshalVT(dAtA []byte) error {
 			if err := m.Templates[len(m.Templates)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
+			iNdEx = postIndex
+		case 230:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GuestNetworks", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.GuestNetworks = append(m.GuestNetworks, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

@@ -78,9 +78,15 @@ func (d *Driver) planAttachment(request driver.Task) (*overlay.Attachment, error
 		HasSwarmAPI: spec.GetContainer().GetSwarmApi(),
 	}
 	for _, attached := range spec.Networks {
-		attachment.Networks = append(attachment.Networks, attached.Name)
-		attachment.IsInternal = attachment.IsInternal && attached.Internal
+		if attached.Guest {
+			attachment.GuestNetworks = append(attachment.GuestNetworks, attached.Name)
+		} else {
+			attachment.Networks = append(attachment.Networks, attached.Name)
+		}
+		attachment.IsInternal = attachment.IsInternal && attached.Internal && !attached.Guest
 	}
+	// The names on a task's own networks take precedence.
+	attachment.Networks = append(attachment.Networks, attachment.GuestNetworks...)
 	for _, port := range spec.Ports {
 		if port.Published != 0 {
 			hostPort := overlay.HostPort{

@@ -56,7 +56,7 @@ func listAddresses(endpoints []endpoint) (addresses []netip.Addr) {
 
 // planName replaces all that follows from one name of a network, or from one ingress port.
 func (p *planner) planName(name directory.Selection, services *directory.Node, isKnown bool) {
-	if name.Name == directory.InternalName {
+	if name.Name == directory.InternalName || name.Name == directory.GuestsName {
 		return
 	}
 	if isKnown {
@@ -87,6 +87,9 @@ func (p *planner) planName(name directory.Selection, services *directory.Node, i
 		for _, e := range endpoints {
 			taskName := resolver.FormatTaskName(e.taskID)
 			pointer := resolver.Name{Pointer: cmp.Or(e.Hostname, taskName)}
+			if _, isGuest := directory.ParseScope(name.Scope); isGuest {
+				pointer.Pointer = taskName
+			}
 			elements[p.getPeerElement(name.Scope, e.address)] = ""
 			addSentTag(elements, e)
 			records[resolver.GetTaskKey(name.Scope, taskName)] = encodeRecord(

@@ -149,11 +149,15 @@ func (p *planner) planTask(taskID uint64, task *localTask) {
 	addSentNumber(elements, taskID, task.Address)
 	for index, network := range task.Networks {
 		membership := nftables.Element{Set: "memberships", Key: fmt.Sprintf("%s . %d", address, index)}
-		elements[membership], elements[p.getPeerElement(network, task.Address)] = strconv.Itoa(
+		elements[membership], elements[p.getPeerElement(task.getPeerScope(network), task.Address)] = strconv.Itoa(
 			p.getNetworkID(network),
 		), ""
 	}
-	if slices.ContainsFunc(task.Networks, func(network string) bool { return p.networks[network].isLarge }) {
+	scopes := p.listScopes(task)
+	for index, scope := range scopes[len(task.Networks):] {
+		elements[nftables.Element{Set: "memberships", Key: fmt.Sprintf("%s . %d", address, task.countMemberships()+index)}] = strconv.Itoa(p.getNetworkID(scope))
+	}
+	if slices.ContainsFunc(scopes, func(network string) bool { return p.networks[network].isLarge }) {
 		elements[nftables.Element{Set: "large_network_tasks", Key: address}] = ""
 	}
 	isExternal, isKnown := p.findExternalAccess(task)
@@ -174,7 +178,7 @@ func (p *planner) planTask(taskID uint64, task *localTask) {
 	// The resolver forwards from the worker's namespace. The label of a container of release 0.3.0 can have such a server.
 	servers := slices.DeleteFunc(slices.Clone(task.DNSServers), LeadsToLoopback)
 	records[resolver.GetClientKey(task.Address)] = encodeRecord(resolver.Client{
-		Networks: task.Networks, IsInternal: !isExternal, Servers: servers,
+		Networks: scopes, IsInternal: !isExternal, Servers: servers,
 		HasNextServer: task.HasNextDNSServer || (len(servers) == 0 && len(task.DNSServers) > 0),
 	})
 }
@@ -244,7 +248,7 @@ func selectEffectiveView(view discovery.View) (discovery.View, map[string]networ
 		if selection.HasEndpoints() && isLarge == (selection != whole) {
 			effective[selection] = content
 		}
-		if selection != whole || !selection.IsNetwork() {
+		if _, isGuestScope := directory.ParseScope(selection.Scope); selection != whole || !selection.IsNetwork() || isGuestScope && content == nil {
 			continue
 		}
 		declarations, isKnown := content.FindNested(directory.InternalName), true
@@ -300,7 +304,7 @@ func (p *planner) planNetworks(networks map[string]networkState) {
 		return
 	}
 	for taskID, task := range p.tasks {
-		if slices.ContainsFunc(task.Networks, func(network string) bool { return isChanged[network] }) {
+		if slices.ContainsFunc(task.Networks, func(network string) bool { return isChanged[network] || isChanged[directory.GetGuestScope(network)] }) {
 			p.planTask(taskID, task)
 		}
 	}
@@ -309,7 +313,7 @@ func (p *planner) planNetworks(networks map[string]networkState) {
 // countMemberships returns the largest number of networks of a local task.
 func (p *planner) countMemberships() (count int) {
 	for _, task := range p.tasks {
-		count = max(count, task.countMemberships())
+		count = max(count, task.countMemberships()+len(p.listGuestScopes(task)))
 	}
 	return count
 }

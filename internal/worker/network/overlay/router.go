@@ -31,6 +31,8 @@ import (
 type Attachment struct {
 	Address  netip.Addr `json:"address"`
 	Networks []string   `json:"networks,omitempty"`
+	// GuestNetworks holds those of Networks of which the task is a guest.
+	GuestNetworks []string `json:"guest_networks,omitempty"`
 	// IsInternal is set if the task's spec declares all of its networks internal.
 	IsInternal bool       `json:"is_internal,omitempty"`
 	HostPorts  []HostPort `json:"host_ports,omitempty"`

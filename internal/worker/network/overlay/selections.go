@@ -21,7 +21,8 @@ func (r *Router) ApplyView(workerKey certificate.PublicKey, view discovery.View)
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	for selection, content := range view {
-		if selection.IsTooLarge(content) && !selection.IsTooLarge(r.receivedView[selection]) {
+		if selection.IsTooLarge(content) && !selection.IsTooLarge(r.receivedView[selection]) ||
+			selection.Name == "" && mayHaveGuests(view, selection.Scope) && !mayHaveGuests(r.receivedView, selection.Scope) {
 			r.selectionsChanged.Notify()
 		}
 	}
@@ -63,6 +64,9 @@ func (r *Router) ListSelections() []directory.Selection {
 	for _, task := range r.tasks {
 		for _, network := range task.Networks {
 			isUsed[network] = true
+			if !slices.Contains(task.GuestNetworks, network) && mayHaveGuests(view, network) {
+				isUsed[directory.GetGuestScope(network)] = true
+			}
 		}
 	}
 	selections := append(r.routeTable.ListSelections(), ingressSelection)
@@ -75,7 +79,11 @@ func (r *Router) ListSelections() []directory.Selection {
 		}
 	}
 	requests := r.site.getResolver()
-	used, unused := lo.FilterReject(replaceTaskRequests(requests, view), func(name directory.Selection, _ int) bool { return isUsed[name.Scope] })
+	used, unused := lo.FilterReject(replaceTaskRequests(requests, view), func(name directory.Selection, _ int) bool {
+		// A request for a guest can precede the copy of its network that shows guests.
+		network, _ := directory.ParseScope(name.Scope)
+		return isUsed[network]
+	})
 	selected, expired := selectRequests(used, view)
 	for _, name := range append(unused, expired...) {
 		requests.RemoveRequest(name)

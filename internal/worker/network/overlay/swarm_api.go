@@ -148,8 +148,12 @@ func (d *dataPath) requestBalancedServices(view *workerpb.SwarmView) {
 	for _, service := range view.Services {
 		if slices.ContainsFunc(service.Labels, selectsVirtualAddress) {
 			for _, network := range service.Networks {
+				name := directory.Selection{Scope: network, Name: strings.ToLower(service.Name)}
+				if slices.Contains(service.GuestNetworks, network) {
+					name = directory.Selection{Scope: directory.GetGuestScope(network), Name: directory.FormatGuestName(name.Name)}
+				}
 				// After a failure, the next change of the view repeats the request.
-				_, _ = d.site.getResolver().AddRequest(directory.Selection{Scope: network, Name: strings.ToLower(service.Name)})
+				_, _ = d.site.getResolver().AddRequest(name)
 			}
 		}
 	}

@@ -46,7 +46,7 @@ func (d *dataPath) requestUnknownDestinations(ctx context.Context) bool {
 func (p *planner) listLargeNetworksBySource() map[string][]string {
 	networks := map[string][]string{}
 	for _, task := range p.tasks {
-		for _, network := range task.Networks {
+		for _, network := range p.listScopes(task) {
 			if p.networks[network].isLarge {
 				networks[task.Address.String()] = append(networks[task.Address.String()], network)
 			}

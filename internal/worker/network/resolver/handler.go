@@ -188,7 +188,8 @@ type lookup struct {
 func (l *lookup) findAnswer(name string) *answer {
 	found, hosts := l.findUnqualified(name)
 	for _, network := range l.networks {
-		if prefix, isQualified := strings.CutSuffix(name, "."+strings.ToLower(network)); isQualified && found == nil {
+		suffix, _ := directory.ParseScope(network)
+		if prefix, isQualified := strings.CutSuffix(name, "."+strings.ToLower(suffix)); isQualified && found == nil {
 			single := lookup{directory: l.directory, networks: []string{network}}
 			var qualifiedHosts []netip.Addr
 			found, qualifiedHosts = single.findUnqualified(prefix)
@@ -261,6 +262,10 @@ func (l *lookup) mergeTasks(name string, first Name) Name {
 
 // readName returns the record of name on the network scope, which is empty if it is pending or does not exist.
 func (l *lookup) readName(scope, name string) (record Name) {
+	if !directory.CanHaveName(scope, name) {
+		// Guests that make their scope large must not delay the members' queries for other domains.
+		return record
+	}
 	var network Network
 	selection := directory.Selection{Scope: scope, Name: name}
 	isFetched := l.directory.readRecord(GetNetworkKey(scope), &network)

@@ -97,6 +97,11 @@ func describeChange(change *api.AccessChange, operators []*api.Operator, cluster
 		return []string{fmt.Sprintf("set the feature level to %d", kind.SetFeatureLevel.Level), fmt.Sprintf("now: %d", cluster.GetFeatureLevel())}
 	case *api.AccessChange_UpdateNetwork:
 		return append([]string{"change the service networks"}, kind.UpdateNetwork.FormatChanges()...)
+	case *api.AccessChange_ShareNetwork:
+		return append([]string{fmt.Sprintf("share network %s with prefix %s", kind.ShareNetwork.Network, kind.ShareNetwork.Prefix)},
+			lists.Map(kind.ShareNetwork.Hosts, func(host string) string { return "host: " + host })...)
+	case *api.AccessChange_UnshareNetwork:
+		return []string{fmt.Sprintf("stop sharing network %s with prefix %s", kind.UnshareNetwork.Network, kind.UnshareNetwork.Prefix)}
 	case *api.AccessChange_SetApprovalThreshold:
 		return []string{fmt.Sprintf("set the approval threshold to %d", kind.SetApprovalThreshold.Threshold), fmt.Sprintf("now: %d", cluster.GetApprovalThreshold())}
 	default:

@@ -14,8 +14,8 @@ import (
 
 // NewNetworkCommand returns `quorate network`.
 func NewNetworkCommand(a *app.App) *cobra.Command {
-	return app.NewGroup("network", "Show or change the address range and the tunnel of all service networks",
-		newNetworkShowCommand(a), newNetworkUpdateCommand(a))
+	return app.NewGroup("network", "List and share service networks, and show or change their settings",
+		newNetworkListCommand(a), newNetworkShareCommand(a), newNetworkUnshareCommand(a), newNetworkShowCommand(a), newNetworkUpdateCommand(a))
 }
 
 func newNetworkShowCommand(a *app.App) *cobra.Command {

@@ -105,6 +105,11 @@ func adaptSpec(
 			return nil, err
 		}
 	}
+	shares, err := readSharesFor(ctx, conn, cluster, spec)
+	if err != nil {
+		return nil, err
+	}
+	editor.AddNotice(compose.ListGuestNotices(spec, shares)...)
 	conn.PrintNotices(editor.Notices)
 	editor.Notices = nil
 	if !spec.Task.SelectsContainers(current, cluster.GetFleet().GetContainerWorkers()) {

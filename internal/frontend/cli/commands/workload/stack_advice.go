@@ -32,6 +32,11 @@ func addMissingObjects(ctx context.Context, conn *app.Connection, stack *compose
 	if list, isList := errors.AsType[*compose.ProblemsError](err); isList {
 		problems = list.Problems
 	}
+	shares, readErr := readSharesFor(ctx, conn, current.Cluster, stack.Services...)
+	if readErr != nil {
+		return err
+	}
+	stack.ApplyShares(shares)
 	stack.AdaptToCluster(current.Services, current.Cluster)
 	further := slices.DeleteFunc(stack.ListMissingObjects(current), func(problem error) bool { return strings.Contains(err.Error(), problem.Error()) })
 	if len(further) == 0 {

@@ -149,6 +149,9 @@ func deployStack(ctx context.Context, conn *app.Connection, stack *compose.Stack
 	if err != nil {
 		return err
 	}
+	if err := adaptStackToShares(ctx, conn, stack, current.Cluster); err != nil {
+		return err
+	}
 	if err := checkExternalNetworks(ctx, conn, stack, current); err != nil {
 		return err
 	}
