@@ -34,7 +34,7 @@ These alternatives were compared on paper, and none was measured.
 | A tenant could update a former full member so that it leaves the network, with any labels, and stall the update. | A service whose current spec is on no network of the view is disabled. |
 | A guest's `hostname` would be the response to a member's reverse query. | The response is `task-ID`. |
 | A tenant with more than 256 guests would make each of the members' queries for another domain wait for a subscription. | The resolver skips the guest scope for a name with a dot. |
-| An agent of release 0.4.0 takes a guest for a full member. | A new share is rejected while a container worker has such an agent. One that joins later is not detected. |
+| An agent of release 0.4.0 takes a guest for a full member. | A new share is rejected while a container worker has such an agent. One that joins later has a problem, which keeps new tasks with networks off it. |
 
 ## The test with Traefik
 

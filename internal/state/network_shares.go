@@ -61,6 +61,7 @@ func (s *State) shareNetwork(r *request, requested *api.NetworkShare) error {
 		}
 	}
 	s.networkShares.Set(key, share)
+	s.getStore().HasNetworkShares = true
 	return nil
 }
 
@@ -76,6 +77,7 @@ func (s *State) unshareNetwork(r *request, unshare *api.UnshareNetwork) error {
 			"service %q is still a guest of network %q, or a failed update could make it one again; update or remove the service first", guest, share.Network)
 	}
 	s.networkShares.Delete(key)
+	s.getStore().HasNetworkShares = s.networkShares.Len() > 0
 	return nil
 }
 
@@ -119,8 +121,9 @@ func (s *State) queryNetworkShares(scope spec.Scope, request *api.Query, result 
 	}, request.Limit)
 }
 
-// validateNetworkShares checks the rows of a snapshot.
-func (s *State) validateNetworkShares() error {
+// loadNetworkShares checks the rows of a snapshot, and tells the store of them.
+func (s *State) loadNetworkShares() error {
+	s.getStore().HasNetworkShares = s.networkShares.Len() > 0
 	for key, share := range s.networkShares.All() {
 		if normalized, err := spec.NormalizeShare(share); err != nil || !normalized.EqualVT(share) || key != query.EncodeShareKey(share.Network, share.Prefix) {
 			return stable.Errorf("the network share %.128q is malformed", key)

@@ -126,3 +126,17 @@ func TestShareNeedsTheApprovalThreshold(t *testing.T) {
 		c.expectResult("root", api.ResultCode_RESULT_CODE_APPROVAL_REQUIRED, "", change)
 	}
 }
+
+func TestOutdatedAgentPreventsAShareOrGetsNoNetworkedTask(t *testing.T) {
+	c := newTenantCluster(t)
+	outdated := &api.WorkerTunnel{PublicKey: derivePublicKey("tunnel"), Port: 7406}
+	c.reportTunnel(outdated)
+	c.expectResult("root", codeConflict, `worker "engine" cannot isolate guests`, buildShare("public", "shop"))
+	c.reportTunnel(&api.WorkerTunnel{PublicKey: outdated.PublicKey, Port: outdated.Port, SendsTaskNumbers: true})
+	c.applyOperations(buildShare("public", "shop"))
+	c.state = reloadState(t, c.state)
+	c.reportTunnel(outdated)
+	c.applyOperations(buildAttachedDeploy("shop_web", 1, &api.NetworkAttachment{Name: "public"}))
+	require.Empty(t, c.listTaskIDs(0))
+	require.Contains(t, c.state.getStore().Workers.Get(0).Problem.GetMessage(), "cannot isolate the guests")
+}

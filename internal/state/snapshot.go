@@ -145,7 +145,7 @@ func (s *State) rebuildIndexes() (err error) {
 	if err := s.tombstones.rebuildIndexes(); err != nil {
 		return err
 	}
-	if err := s.validateNetworkShares(); err != nil {
+	if err := s.loadNetworkShares(); err != nil {
 		return err
 	}
 	s.operators.rebuildIndex()

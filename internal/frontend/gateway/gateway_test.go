@@ -171,7 +171,7 @@ func TestEveryDescribedRouteWorksAndMatchesItsSchema(t *testing.T) {
 	expectMember(t, "unknown", c.send("GET", "/v1/commands/"+strings.Repeat("0a", 32), "", 504), "outcome")
 
 	expectMember(t, "[]", c.send("GET", "/v1/proposals", "", 200), "proposals")
-	expectMember(t, "[]", c.send("GET", "/v1/network_shares", "", 200), "network_shares")
+	expectMember(t, "[]", c.send("GET", "/v1/network-shares", "", 200), "network_shares")
 	key := certificate.GenerateKey()
 	cluster.Apply(&api.Operation{Kind: &api.Operation_AddOperator{AddOperator: &api.Operator{
 		Name: "scaler", Key: new(key.Public())[:], Role: api.Role_ROLE_SCALER, Bounds: &api.OperatorBounds{MinReplicas: 2, ReplicaQuota: 5},

@@ -46,7 +46,7 @@ func (g *gateway) listReadRoutes() []route {
 		g.newQueryRoute(api.QueryKind_QUERY_KIND_EVENT_HISTORY, "event_history", "getEventHistory", "The extent and the chain hash of each event stream"),
 		g.newQueryRoute(api.QueryKind_QUERY_KIND_OPERATORS, "operators", "listOperators", "The operators, with their bounds", limit),
 		g.newQueryRoute(api.QueryKind_QUERY_KIND_PROPOSALS, "proposals", "listProposals", "The changes that wait for an administrator's approval", limit),
-		g.newQueryRoute(api.QueryKind_QUERY_KIND_NETWORK_SHARES, "network_shares", "listNetworkShares", "The prefixes that may attach to networks as guests", limit),
+		g.newSharesRoute(limit),
 		g.newQueryRoute(api.QueryKind_QUERY_KIND_ENDPOINTS, "endpoints", "listEndpoints", "The running, healthy tasks with their addresses", service, stack),
 		g.newTaskHistoryRoute(service, worker),
 		g.newMetricsRoute(stack),
@@ -98,6 +98,12 @@ func (g *gateway) newQueryRoute(kind api.QueryKind, member protoreflect.Name, op
 			return document, nil
 		},
 	}
+}
+
+func (g *gateway) newSharesRoute(limit parameter) route {
+	shares := g.newQueryRoute(api.QueryKind_QUERY_KIND_NETWORK_SHARES, "network_shares", "listNetworkShares", "The prefixes that may attach to networks as guests", limit)
+	shares.path = "/v1/network-shares"
+	return shares
 }
 
 func (g *gateway) newTaskHistoryRoute(parameters ...parameter) route {

@@ -72,7 +72,7 @@ func (q *Reader) FindGuest(share *api.NetworkShare) (service string, cost int) {
 func (q *Reader) FindWorkerWithoutGuests() (worker string, cost int) {
 	cost = q.CountWorkers() / store.RowsPerScanCost
 	for _, w := range q.store.Workers.Ascend(0) {
-		if w.Tunnel != nil && !w.Tunnel.SendsTaskNumbers {
+		if w.HasOutdatedAgent() {
 			return w.Spec.GetName(), cost
 		}
 	}

@@ -10,6 +10,11 @@ var outdatedAgentProblem = &api.WorkerProblem{
 	Message: "the agent's release cannot read this worker's route; upgrade the agent",
 }
 
+var unisolatedGuestsProblem = &api.WorkerProblem{
+	Scope:   api.ProblemScope_PROBLEM_SCOPE_SERVICE_NETWORKS,
+	Message: "the agent's release cannot isolate the guests of shared networks; upgrade the agent",
+}
+
 var copiedTunnelKeyProblem = &api.WorkerProblem{
 	Scope:   api.ProblemScope_PROBLEM_SCOPE_SERVICE_NETWORKS,
 	Message: "delete containers/wireguard.key and restart the agent: another worker has the same key",
@@ -30,6 +35,9 @@ func (st *Store) findRouteProblem(w *Worker, condition *statepb.WorkerCondition)
 	tunnel := condition.GetTunnel()
 	if (w.HasIndexMAC || st.HasRoutesOnDemand()) && isOfOutdatedAgent(tunnel) {
 		return outdatedAgentProblem
+	}
+	if st.HasNetworkShares && isOfOutdatedAgent(tunnel) {
+		return unisolatedGuestsProblem
 	}
 	// In a full mesh, the agent finds the other worker among its peers.
 	if owner, found := st.WorkerSets.byTunnelKey.Get(string(tunnel.GetPublicKey())); found && owner != w.Index && st.HasRoutesOnDemand() {
