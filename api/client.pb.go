@@ -45,7 +45,10 @@ type ClientRequest struct {
 	// this request, that the task still runs. From feature level 5.
 	ConfirmTasksOf string `protobuf:"bytes,22,opt,name=confirm_tasks_of,json=confirmTasksOf,proto3" json:"confirm_tasks_of,omitempty"`
 	// Asks for ClientResponse.raise_plan, from the manager's committed state. Administrators only.
-	RaisePlan     bool `protobuf:"varint,100,opt,name=raise_plan,json=raisePlan,proto3" json:"raise_plan,omitempty"`
+	RaisePlan bool `protobuf:"varint,100,opt,name=raise_plan,json=raisePlan,proto3" json:"raise_plan,omitempty"`
+	// Ask for ClientResponse.dealings and acceptances, while a manager set is staged. Administrators only.
+	Deal          *DealRequest   `protobuf:"bytes,160,opt,name=deal,proto3" json:"deal,omitempty"`
+	Accept        *AcceptRequest `protobuf:"bytes,161,opt,name=accept,proto3" json:"accept,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -171,6 +174,20 @@ func (x *ClientRequest) GetRaisePlan() bool {
 	return false
 }
 
+func (x *ClientRequest) GetDeal() *DealRequest {
+	if x != nil {
+		return x.Deal
+	}
+	return nil
+}
+
+func (x *ClientRequest) GetAccept() *AcceptRequest {
+	if x != nil {
+		return x.Accept
+	}
+	return nil
+}
+
 // SecretComparison asks for a manager's part in the test whether a secret has a value. The operator must be allowed to
 // write the secret.
 type SecretComparison struct {
@@ -257,8 +274,10 @@ type ClientResponse struct {
 	// The response to ClientRequest.confirm_tasks_of.
 	TasksConfirmed bool `protobuf:"varint,21,opt,name=tasks_confirmed,json=tasksConfirmed,proto3" json:"tasks_confirmed,omitempty"`
 	// The manager's part of a ResultCertificate, if ReadRequest.signs_result was set and the result exists.
-	ResultSignature []byte     `protobuf:"bytes,22,opt,name=result_signature,json=resultSignature,proto3" json:"result_signature,omitempty"`
-	RaisePlan       *RaisePlan `protobuf:"bytes,100,opt,name=raise_plan,json=raisePlan,proto3" json:"raise_plan,omitempty"`
+	ResultSignature []byte       `protobuf:"bytes,22,opt,name=result_signature,json=resultSignature,proto3" json:"result_signature,omitempty"`
+	RaisePlan       *RaisePlan   `protobuf:"bytes,100,opt,name=raise_plan,json=raisePlan,proto3" json:"raise_plan,omitempty"`
+	Dealings        *SignedBatch `protobuf:"bytes,160,opt,name=dealings,proto3" json:"dealings,omitempty"`
+	Acceptances     *SignedBatch `protobuf:"bytes,161,opt,name=acceptances,proto3" json:"acceptances,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -394,6 +413,20 @@ func (x *ClientResponse) GetResultSignature() []byte {
 func (x *ClientResponse) GetRaisePlan() *RaisePlan {
 	if x != nil {
 		return x.RaisePlan
+	}
+	return nil
+}
+
+func (x *ClientResponse) GetDealings() *SignedBatch {
+	if x != nil {
+		return x.Dealings
+	}
+	return nil
+}
+
+func (x *ClientResponse) GetAcceptances() *SignedBatch {
+	if x != nil {
+		return x.Acceptances
 	}
 	return nil
 }
@@ -1316,7 +1349,7 @@ var File_api_client_proto protoreflect.FileDescriptor
 const file_api_client_proto_rawDesc = "" +
 	"\n" +
 	"\x10api/client.proto\x12\n" +
-	"quorate.v1\x1a\x15api/certificate.proto\x1a\x11api/command.proto\x1a\x10api/volume.proto\"\xa2\x04\n" +
+	"quorate.v1\x1a\x15api/certificate.proto\x1a\x11api/command.proto\x1a\x13api/resharing.proto\x1a\x10api/volume.proto\"\x84\x05\n" +
 	"\rClientRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x125\n" +
 	"\bcommands\x18\x02 \x03(\v2\x19.quorate.v1.SignedCommandR\bcommands\x12+\n" +
@@ -1332,11 +1365,13 @@ const file_api_client_proto_rawDesc = "" +
 	"\fcanceled_ids\x18\x15 \x03(\x04R\vcanceledIds\x12(\n" +
 	"\x10confirm_tasks_of\x18\x16 \x01(\tR\x0econfirmTasksOf\x12\x1d\n" +
 	"\n" +
-	"raise_plan\x18d \x01(\bR\traisePlan\"e\n" +
+	"raise_plan\x18d \x01(\bR\traisePlan\x12,\n" +
+	"\x04deal\x18\xa0\x01 \x01(\v2\x17.quorate.v1.DealRequestR\x04deal\x122\n" +
+	"\x06accept\x18\xa1\x01 \x01(\v2\x19.quorate.v1.AcceptRequestR\x06accept\"e\n" +
 	"\x10SecretComparison\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12#\n" +
-	"\rblinded_value\x18\x03 \x01(\fR\fblindedValue\"\x98\x05\n" +
+	"\rblinded_value\x18\x03 \x01(\fR\fblindedValue\"\x8a\x06\n" +
 	"\x0eClientResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05error\x18\x02 \x01(\tR\x05error\x123\n" +
@@ -1355,7 +1390,9 @@ const file_api_client_proto_rawDesc = "" +
 	"\x0ftasks_confirmed\x18\x15 \x01(\bR\x0etasksConfirmed\x12)\n" +
 	"\x10result_signature\x18\x16 \x01(\fR\x0fresultSignature\x124\n" +
 	"\n" +
-	"raise_plan\x18d \x01(\v2\x15.quorate.v1.RaisePlanR\traisePlan\"\x8f\x01\n" +
+	"raise_plan\x18d \x01(\v2\x15.quorate.v1.RaisePlanR\traisePlan\x124\n" +
+	"\bdealings\x18\xa0\x01 \x01(\v2\x17.quorate.v1.SignedBatchR\bdealings\x12:\n" +
+	"\vacceptances\x18\xa1\x01 \x01(\v2\x17.quorate.v1.SignedBatchR\vacceptances\"\x8f\x01\n" +
 	"\tReadiness\x12\x14\n" +
 	"\x05ready\x18\x01 \x01(\bR\x05ready\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x19\n" +
@@ -1464,11 +1501,14 @@ var file_api_client_proto_goTypes = []any{
 	(*BackupReply)(nil),       // 13: quorate.v1.BackupReply
 	(*RelayMessage)(nil),      // 14: quorate.v1.RelayMessage
 	(*SignedCommand)(nil),     // 15: quorate.v1.SignedCommand
-	(*KeyOffer)(nil),          // 16: quorate.v1.KeyOffer
-	(*RaisePlan)(nil),         // 17: quorate.v1.RaisePlan
-	(*CheckpointProof)(nil),   // 18: quorate.v1.CheckpointProof
-	(*Receipt)(nil),           // 19: quorate.v1.Receipt
-	(*CommitCertificate)(nil), // 20: quorate.v1.CommitCertificate
+	(*DealRequest)(nil),       // 16: quorate.v1.DealRequest
+	(*AcceptRequest)(nil),     // 17: quorate.v1.AcceptRequest
+	(*KeyOffer)(nil),          // 18: quorate.v1.KeyOffer
+	(*RaisePlan)(nil),         // 19: quorate.v1.RaisePlan
+	(*SignedBatch)(nil),       // 20: quorate.v1.SignedBatch
+	(*CheckpointProof)(nil),   // 21: quorate.v1.CheckpointProof
+	(*Receipt)(nil),           // 22: quorate.v1.Receipt
+	(*CommitCertificate)(nil), // 23: quorate.v1.CommitCertificate
 }
 var file_api_client_proto_depIdxs = []int32{
 	15, // 0: quorate.v1.ClientRequest.commands:type_name -> quorate.v1.SignedCommand
@@ -1476,27 +1516,31 @@ var file_api_client_proto_depIdxs = []int32{
 	14, // 2: quorate.v1.ClientRequest.relay:type_name -> quorate.v1.RelayMessage
 	10, // 3: quorate.v1.ClientRequest.backup:type_name -> quorate.v1.BackupRequest
 	1,  // 4: quorate.v1.ClientRequest.secret_comparison:type_name -> quorate.v1.SecretComparison
-	3,  // 5: quorate.v1.ClientResponse.readiness:type_name -> quorate.v1.Readiness
-	4,  // 6: quorate.v1.ClientResponse.receipts:type_name -> quorate.v1.ReceiptBatch
-	7,  // 7: quorate.v1.ClientResponse.read:type_name -> quorate.v1.ReadReply
-	8,  // 8: quorate.v1.ClientResponse.status:type_name -> quorate.v1.ManagerStatus
-	16, // 9: quorate.v1.ClientResponse.key_offer:type_name -> quorate.v1.KeyOffer
-	14, // 10: quorate.v1.ClientResponse.relay:type_name -> quorate.v1.RelayMessage
-	13, // 11: quorate.v1.ClientResponse.backup:type_name -> quorate.v1.BackupReply
-	17, // 12: quorate.v1.ClientResponse.raise_plan:type_name -> quorate.v1.RaisePlan
-	18, // 13: quorate.v1.ReceiptBatch.checkpoint:type_name -> quorate.v1.CheckpointProof
-	19, // 14: quorate.v1.ReceiptBatch.receipts:type_name -> quorate.v1.Receipt
-	20, // 15: quorate.v1.ReadReply.certificate:type_name -> quorate.v1.CommitCertificate
-	9,  // 16: quorate.v1.ManagerStatus.peers:type_name -> quorate.v1.PeerStatus
-	11, // 17: quorate.v1.BackupRequest.salvaged_blocks:type_name -> quorate.v1.VotedBlock
-	20, // 18: quorate.v1.ManagerVotes.highest_commit:type_name -> quorate.v1.CommitCertificate
-	20, // 19: quorate.v1.BackupReply.certificate:type_name -> quorate.v1.CommitCertificate
-	12, // 20: quorate.v1.BackupReply.votes:type_name -> quorate.v1.ManagerVotes
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	16, // 5: quorate.v1.ClientRequest.deal:type_name -> quorate.v1.DealRequest
+	17, // 6: quorate.v1.ClientRequest.accept:type_name -> quorate.v1.AcceptRequest
+	3,  // 7: quorate.v1.ClientResponse.readiness:type_name -> quorate.v1.Readiness
+	4,  // 8: quorate.v1.ClientResponse.receipts:type_name -> quorate.v1.ReceiptBatch
+	7,  // 9: quorate.v1.ClientResponse.read:type_name -> quorate.v1.ReadReply
+	8,  // 10: quorate.v1.ClientResponse.status:type_name -> quorate.v1.ManagerStatus
+	18, // 11: quorate.v1.ClientResponse.key_offer:type_name -> quorate.v1.KeyOffer
+	14, // 12: quorate.v1.ClientResponse.relay:type_name -> quorate.v1.RelayMessage
+	13, // 13: quorate.v1.ClientResponse.backup:type_name -> quorate.v1.BackupReply
+	19, // 14: quorate.v1.ClientResponse.raise_plan:type_name -> quorate.v1.RaisePlan
+	20, // 15: quorate.v1.ClientResponse.dealings:type_name -> quorate.v1.SignedBatch
+	20, // 16: quorate.v1.ClientResponse.acceptances:type_name -> quorate.v1.SignedBatch
+	21, // 17: quorate.v1.ReceiptBatch.checkpoint:type_name -> quorate.v1.CheckpointProof
+	22, // 18: quorate.v1.ReceiptBatch.receipts:type_name -> quorate.v1.Receipt
+	23, // 19: quorate.v1.ReadReply.certificate:type_name -> quorate.v1.CommitCertificate
+	9,  // 20: quorate.v1.ManagerStatus.peers:type_name -> quorate.v1.PeerStatus
+	11, // 21: quorate.v1.BackupRequest.salvaged_blocks:type_name -> quorate.v1.VotedBlock
+	23, // 22: quorate.v1.ManagerVotes.highest_commit:type_name -> quorate.v1.CommitCertificate
+	23, // 23: quorate.v1.BackupReply.certificate:type_name -> quorate.v1.CommitCertificate
+	12, // 24: quorate.v1.BackupReply.votes:type_name -> quorate.v1.ManagerVotes
+	25, // [25:25] is the sub-list for method output_type
+	25, // [25:25] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_api_client_proto_init() }
@@ -1506,6 +1550,7 @@ func file_api_client_proto_init() {
 	}
 	file_api_certificate_proto_init()
 	file_api_command_proto_init()
+	file_api_resharing_proto_init()
 	file_api_volume_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{

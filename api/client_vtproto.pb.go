@@ -35,6 +35,8 @@ func (m *ClientRequest) CloneVT() *ClientRequest {
 	r.SecretComparison = m.SecretComparison.CloneVT()
 	r.ConfirmTasksOf = m.ConfirmTasksOf
 	r.RaisePlan = m.RaisePlan
+	r.Deal = m.Deal.CloneVT()
+	r.Accept = m.Accept.CloneVT()
 	if rhs := m.Commands; rhs != nil {
 		tmpContainer := make([]*SignedCommand, len(rhs))
 		for k, v := range rhs {
@@ -98,6 +100,8 @@ func (m *ClientResponse) CloneVT() *ClientResponse {
 	r.ReadHeight = m.ReadHeight
 	r.TasksConfirmed = m.TasksConfirmed
 	r.RaisePlan = m.RaisePlan.CloneVT()
+	r.Dealings = m.Dealings.CloneVT()
+	r.Acceptances = m.Acceptances.CloneVT()
 	if rhs := m.ExecutedCommands; rhs != nil {
 		tmpContainer := make([][]byte, len(rhs))
 		for k, v := range rhs {
@@ -502,6 +506,12 @@ func (this *ClientRequest) EqualVT(that *ClientRequest) bool {
 	if this.RaisePlan != that.RaisePlan {
 		return false
 	}
+	if !this.Deal.EqualVT(that.Deal) {
+		return false
+	}
+	if !this.Accept.EqualVT(that.Accept) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -592,6 +602,12 @@ func (this *ClientResponse) EqualVT(that *ClientResponse) bool {
 		return false
 	}
 	if !this.RaisePlan.EqualVT(that.RaisePlan) {
+		return false
+	}
+	if !this.Dealings.EqualVT(that.Dealings) {
+		return false
+	}
+	if !this.Acceptances.EqualVT(that.Acceptances) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1045,6 +1061,30 @@ func (m *ClientRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Accept != nil {
+		size, err := m.Accept.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0x8a
+	}
+	if m.Deal != nil {
+		size, err := m.Deal.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0x82
+	}
 	if m.RaisePlan {
 		i--
 		if m.RaisePlan {
@@ -1266,6 +1306,30 @@ func (m *ClientResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Acceptances != nil {
+		size, err := m.Acceptances.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0x8a
+	}
+	if m.Dealings != nil {
+		size, err := m.Dealings.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0x82
 	}
 	if m.RaisePlan != nil {
 		size, err := m.RaisePlan.MarshalToSizedBufferVT(dAtA[:i])
@@ -2260,6 +2324,14 @@ func (m *ClientRequest) SizeVT() (n int) {
 	if m.RaisePlan {
 		n += 3
 	}
+	if m.Deal != nil {
+		l = m.Deal.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Accept != nil {
+		l = m.Accept.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2348,6 +2420,14 @@ func (m *ClientResponse) SizeVT() (n int) {
 	}
 	if m.RaisePlan != nil {
 		l = m.RaisePlan.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Dealings != nil {
+		l = m.Dealings.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Acceptances != nil {
+		l = m.Acceptances.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
@@ -3107,6 +3187,78 @@ func (m *ClientRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.RaisePlan = bool(v != 0)
+		case 160:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Deal", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Deal == nil {
+				m.Deal = &DealRequest{}
+			}
+			if err := m.Deal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 161:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Accept", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Accept == nil {
+				m.Accept = &AcceptRequest{}
+			}
+			if err := m.Accept.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3769,6 +3921,78 @@ func (m *ClientResponse) UnmarshalVT(dAtA []byte) error {
 				m.RaisePlan = &RaisePlan{}
 			}
 			if err := m.RaisePlan.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 160:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Dealings", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Dealings == nil {
+				m.Dealings = &SignedBatch{}
+			}
+			if err := m.Dealings.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 161:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Acceptances", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Acceptances == nil {
+				m.Acceptances = &SignedBatch{}
+			}
+			if err := m.Acceptances.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

@@ -44,9 +44,8 @@ func TestReplacementOfDeadManagerResumesAndLosesNoCommand(t *testing.T) {
 		options := client.ReplaceOptions{OldName: cluster.Managers[3].Identity.Name, Newcomer: cluster.AddLearner().Identity}
 
 		for expected, change := range map[string]func(*client.ReplaceOptions){
-			"requires the recovery key": func(*client.ReplaceOptions) {},
-			"not that of cluster":       func(o *client.ReplaceOptions) { o.RecoveryKey = otherKey },
-			"has no manager":            func(o *client.ReplaceOptions) { o.OldName = "absent" },
+			"not that of cluster": func(o *client.ReplaceOptions) { o.RecoveryKey = otherKey },
+			"has no manager":      func(o *client.ReplaceOptions) { o.OldName = "absent" },
 		} {
 			invalid := options
 			change(&invalid)

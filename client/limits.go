@@ -107,6 +107,12 @@ const (
 	maxAttempts = 10
 	// maxReshareOperations is the most operations in one resharing command.
 	maxReshareOperations = 64
+	// maxConcurrentDealings is the most batches of versions that the managers split at once.
+	maxConcurrentDealings = 6
+	// dealingTimeout bounds the wait for one manager's part of a batch.
+	dealingTimeout = 30 * time.Second
+	// maxListedProblems is the most versions that the text of an UnverifiedSecretsError names.
+	maxListedProblems = 20
 	// conflictDelay is the time before a step of a replacement is tried again: that between two reports of a manager.
 	conflictDelay = 250 * time.Millisecond
 	// catchUpInterval is the time between requests for a learner's status.

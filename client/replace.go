@@ -24,8 +24,12 @@ type ReplaceOptions struct {
 	OldName string
 	// Newcomer is the identity of the learner, obtained from its machine. The learner must be running.
 	Newcomer *api.Manager
-	// RecoveryKey is required if the cluster has secrets. It never leaves the process.
+	// RecoveryKey, if set, splits the secrets, and never leaves the process. Otherwise the three other managers split them, and any of
+	// those can make that fail. Below feature level 5, a cluster with secrets requires it.
 	RecoveryKey hpke.PrivateKey
+	// VoidsUnverified makes the versions of an UnverifiedSecretsError unreadable, so that the replacement completes. ReshareSecrets
+	// reverses that, with the recovery key.
+	VoidsUnverified bool
 	// Progress, if set, receives a line of text for each step.
 	Progress func(string)
 }
@@ -104,11 +108,7 @@ func (r *replacement) commitReconfiguration(ctx context.Context, cluster *api.Cl
 	stagedHash := staged.Hash()
 	complete := &api.CompleteReplacement{ManagerSetHash: stagedHash[:]}
 	return retryConflict(ctx, func() error {
-		// The recovery key is verified, so such a version was unreadable already, or its writer meant to cause this.
-		// It must not keep the old manager in.
-		count, err := c.reshareSecrets(ctx, r.RecoveryKey, staged, func(err error) {
-			r.Progress(fmt.Sprintf("warning: %v, and no new task can read it after the reconfiguration", err))
-		})
+		count, err := r.splitSecrets(ctx, cluster, staged)
 		if err != nil {
 			return err
 		}
@@ -121,6 +121,33 @@ func (r *replacement) commitReconfiguration(ctx context.Context, cluster *api.Cl
 		}
 		return nil
 	})
+}
+
+// splitSecrets stores shares for staged of every secret, and returns the number of versions that it has split.
+func (r *replacement) splitSecrets(ctx context.Context, cluster *api.ClusterInfo, staged *certificate.Managers) (count int, err error) {
+	if r.RecoveryKey == nil && cluster.FeatureLevel >= api.DealingFeatureLevel {
+		return r.dealSecrets(ctx, staged)
+	}
+	// The recovery key is verified, so a version that it does not open was unreadable already, or its writer meant to cause this.
+	// It must not keep the old manager in.
+	return r.client.reshareSecrets(ctx, r.RecoveryKey, staged, func(err error) {
+		r.Progress(fmt.Sprintf("warning: %v, and no new task can read it after the reconfiguration", err))
+	})
+}
+
+// checkRecoveryKey fails if r has a wrong recovery key, or needs one and has none.
+func (r *replacement) checkRecoveryKey(ctx context.Context, cluster *api.ClusterInfo) error {
+	if r.RecoveryKey != nil {
+		return r.client.checkRecoveryKey(r.RecoveryKey)
+	}
+	if cluster.FeatureLevel >= api.DealingFeatureLevel {
+		return nil
+	}
+	versions, _, err := r.client.listSharedVersions(ctx, 1)
+	if len(versions) > 0 {
+		return fmt.Errorf("the cluster has secrets, and below feature level %d splitting them afresh requires the recovery key", api.DealingFeatureLevel)
+	}
+	return err
 }
 
 // retryConflict repeats step while the cluster rejects it with a conflict. A survivor that has just started has no
@@ -147,14 +174,8 @@ func (r *replacement) begin(ctx context.Context, cluster *api.ClusterInfo) error
 	if r.index < 0 {
 		return fmt.Errorf("the manager set of epoch %d has no manager %q", managers.Epoch(), r.OldName)
 	}
-	secrets, err := c.listSharedSecrets(ctx, 1)
-	if err != nil {
+	if err := r.checkRecoveryKey(ctx, cluster); err != nil {
 		return err
-	}
-	if len(secrets) > 0 || r.RecoveryKey != nil {
-		if err := c.checkRecoveryKey(r.RecoveryKey); err != nil {
-			return err
-		}
 	}
 	if err := r.waitForSurvivors(ctx); err != nil {
 		return err
@@ -259,10 +280,26 @@ func (r *replacement) waitForLearner(ctx context.Context) error {
 	}
 }
 
+func (r *replacement) dialLearner(ctx context.Context) (transport.Stream, error) {
+	return link.Dial(ctx, r.client.network, transport.ChannelClient, r.client.key, r.epoch.trust, r.Newcomer)
+}
+
+// exchangeMessages sends request, and returns the response with its ID.
+func exchangeMessages(stream transport.Stream, request *api.ClientRequest) (*api.ClientResponse, error) {
+	for stream.Send(request); ; {
+		response := &api.ClientResponse{}
+		if _, err := link.ReceiveBounded(stream, response); err != nil {
+			return nil, err
+		}
+		if response.Id == request.Id {
+			return response, nil
+		}
+	}
+}
+
 // waitForLearnerHeight fails unless the learner reaches height within maxLearnerLag.
 func (r *replacement) waitForLearnerHeight(ctx context.Context, height uint64) error {
-	c := r.client
-	stream, err := link.Dial(ctx, c.network, transport.ChannelClient, c.key, r.epoch.trust, r.Newcomer)
+	stream, err := r.dialLearner(ctx)
 	if err != nil {
 		return err
 	}
@@ -271,13 +308,9 @@ func (r *replacement) waitForLearnerHeight(ctx context.Context, height uint64) e
 	context.AfterFunc(ctx, stream.Close)
 	problem := errReadyTimeout
 	for requestID := uint64(1); ctx.Err() == nil; requestID++ {
-		stream.Send(&api.ClientRequest{Id: requestID, Status: true})
-		response := &api.ClientResponse{}
-		for response.Id != requestID {
-			response = &api.ClientResponse{}
-			if _, err := link.ReceiveBounded(stream, response); err != nil {
-				return problem
-			}
+		response, err := exchangeMessages(stream, &api.ClientRequest{Id: requestID, Status: true})
+		if err != nil {
+			return problem
 		}
 		if response.Status.GetHeight() >= height {
 			return nil

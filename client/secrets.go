@@ -2,6 +2,7 @@ package client
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/hpke"
 	"errors"
@@ -64,8 +65,8 @@ func (c *Client) SealSecret(name string, value []byte, mode api.WriteMode, label
 	return &api.Operation{Kind: &api.Operation_PutSecret{PutSecret: put}}, nil
 }
 
-// ReshareSecrets gives the current managers shares of every secret version that has none for them, as after a
-// restore, and returns the number of those versions. recoveryKey never leaves the process.
+// ReshareSecrets gives the current managers shares of every secret version that has no usable ones, as after a restore or a
+// replacement with VoidsUnverified, and returns the number of those versions. recoveryKey never leaves the process.
 func (c *Client) ReshareSecrets(ctx context.Context, recoveryKey hpke.PrivateKey) (int, error) {
 	current, _, err := c.waitForGrant(ctx)
 	if err != nil {
@@ -77,7 +78,7 @@ func (c *Client) ReshareSecrets(ctx context.Context, recoveryKey hpke.PrivateKey
 // checkRecoveryKey checks that recoveryKey is the cluster's.
 func (c *Client) checkRecoveryKey(recoveryKey hpke.PrivateKey) error {
 	if recoveryKey == nil {
-		return errors.New("the cluster has secrets or removed ones, and splitting them afresh requires the recovery key")
+		return errors.New("splitting the secrets afresh requires the recovery key")
 	}
 	if trust := c.Trust(); !bytes.Equal(recoveryKey.PublicKey().Bytes(), trust.Genesis().RecoveryKey) {
 		return fmt.Errorf("the recovery key is not that of cluster %s", trust.ClusterID())
@@ -85,90 +86,128 @@ func (c *Client) checkRecoveryKey(recoveryKey hpke.PrivateKey) error {
 	return nil
 }
 
-// sharedSecret is a secret, or a removed one, of which the managers need shares.
-type sharedSecret struct {
-	*api.SecretInfo
+// sharedVersion is a version of a secret, or of a removed one, of which the managers need shares.
+type sharedVersion struct {
+	*api.SecretVersionInfo
+	name      string
 	isRemoved bool
+	// isNewest is set for the version that new tasks get.
+	isNewest bool
 }
 
-// listSharedSecrets returns at most limit secrets and as many removed ones, or all for the limit 0.
-func (c *Client) listSharedSecrets(ctx context.Context, limit uint32) (secrets []sharedSecret, err error) {
+func (v sharedVersion) String() string {
+	if v.isRemoved {
+		return fmt.Sprintf("the removed secret %q", v.name)
+	}
+	return fmt.Sprintf("version %d of secret %q", v.Version, v.name)
+}
+
+// hasSharesFor includes void shares.
+func (v sharedVersion) hasSharesFor(managers *certificate.Managers) bool {
+	setHash := managers.Hash()
+	return slices.ContainsFunc(v.ManagerSetHashes, func(hash []byte) bool { return bytes.Equal(hash, setHash[:]) })
+}
+
+func (v sharedVersion) makeReshare(shares *api.SecretShares) *api.Operation {
+	reshare := &api.ReshareSecret{Name: v.name, Version: v.Version, Shares: shares, Digest: v.Digest, IsRemoved: v.isRemoved}
+	return &api.Operation{Kind: &api.Operation_ReshareSecret{ReshareSecret: reshare}}
+}
+
+func appendSharedVersions(versions []sharedVersion, info *api.SecretInfo, isRemoved bool) []sharedVersion {
+	for index, version := range info.GetVersions() {
+		versions = append(versions, sharedVersion{version, info.Name, isRemoved, !isRemoved && index == len(info.Versions)-1})
+	}
+	return versions
+}
+
+// listSharedVersions returns the versions of at most limit secrets and as many removed ones, or of all for the limit 0, and the
+// height of its last read.
+func (c *Client) listSharedVersions(ctx context.Context, limit uint32) (versions []sharedVersion, height uint64, err error) {
 	result, _, err := c.Read(ctx, &api.Query{Kind: api.QueryKind_QUERY_KIND_SECRETS, Limit: limit})
 	if err != nil {
-		return nil, fmt.Errorf("list the secrets: %w", err)
+		return nil, 0, fmt.Errorf("list the secrets: %w", err)
 	}
 	for _, info := range result.Secrets {
-		secrets = append(secrets, sharedSecret{info, false})
+		versions = appendSharedVersions(versions, info, false)
 	}
 	// Below the feature level of tombstones, their query is invalid.
-	result, _, err = c.Read(ctx, &api.Query{Kind: api.QueryKind_QUERY_KIND_REMOVED_SECRETS, Limit: limit})
+	result, height, err = c.Read(ctx, &api.Query{Kind: api.QueryKind_QUERY_KIND_REMOVED_SECRETS, Limit: limit})
 	if err != nil && GetResultCode(err) != api.ResultCode_RESULT_CODE_INVALID {
-		return nil, fmt.Errorf("list the removed secrets: %w", err)
+		return nil, 0, fmt.Errorf("list the removed secrets: %w", err)
 	}
 	for _, tombstone := range result.GetTombstones() {
-		secrets = append(secrets, sharedSecret{tombstone.Secret, true})
+		versions = appendSharedVersions(versions, tombstone.Secret, true)
 	}
-	return secrets, nil
+	return versions, height, nil
+}
+
+// storeShares executes operations, which are ReshareSecrets, in as many commands as they need, and returns how many have applied.
+func (c *Client) storeShares(ctx context.Context, operations []*api.Operation) (count int, err error) {
+	for chunk := range slices.Chunk(operations, maxReshareOperations) {
+		if err := c.Execute(ctx, chunk...).Err; err != nil {
+			return count, fmt.Errorf("store new shares: %w", err)
+		}
+		count += len(chunk)
+	}
+	return count, nil
+}
+
+// isChangedSecretError reports whether storeShares has failed with err because a secret has changed since it was listed.
+func isChangedSecretError(err error) bool {
+	code := GetResultCode(err)
+	return code == api.ResultCode_RESULT_CODE_NOT_FOUND || code == api.ResultCode_RESULT_CODE_CONFLICT
 }
 
 // reshareSecrets stores shares for managers. It lists the secrets again if one is removed meanwhile.
 // onMalformed is passed to splitSecrets.
 func (c *Client) reshareSecrets(ctx context.Context, recoveryKey hpke.PrivateKey, managers *certificate.Managers, onMalformed func(error)) (count int, err error) {
 	for range maxAttempts {
-		secrets, readErr := c.listSharedSecrets(ctx, 0)
+		versions, _, readErr := c.listSharedVersions(ctx, 0)
 		if readErr != nil {
 			return count, readErr
 		}
 		// One malformed secret must not keep the others unreadable.
-		operations, splitErr := c.splitSecrets(secrets, recoveryKey, managers, onMalformed)
-		err = nil
-		for chunk := range slices.Chunk(operations, maxReshareOperations) {
-			if err = c.Execute(ctx, chunk...).Err; err != nil {
-				break
-			}
-			count += len(chunk)
-		}
-		if err == nil {
-			return count, splitErr
-		}
-		if code := GetResultCode(err); code != api.ResultCode_RESULT_CODE_NOT_FOUND && code != api.ResultCode_RESULT_CODE_CONFLICT {
-			break
+		operations, splitErr := c.splitSecrets(versions, recoveryKey, managers, onMalformed)
+		var storedCount int
+		storedCount, err = c.storeShares(ctx, operations)
+		if count += storedCount; !isChangedSecretError(err) {
+			return count, cmp.Or(err, splitErr)
 		}
 	}
-	return count, fmt.Errorf("store new shares: %w", err)
+	return count, err
 }
 
-// splitSecrets returns an operation for each version that lacks shares for managers, and an error for those that
+// splitSecrets returns an operation for each version that lacks usable shares for managers, and an error for those that
 // cannot be split. If onMalformed is not nil, it receives those errors instead, and the versions get void shares.
 // So does a superseded or removed version, without an error, because no new task needs it.
 func (c *Client) splitSecrets(
-	secrets []sharedSecret, recoveryKey hpke.PrivateKey, managers *certificate.Managers, onMalformed func(error),
+	versions []sharedVersion, recoveryKey hpke.PrivateKey, managers *certificate.Managers, onMalformed func(error),
 ) ([]*api.Operation, error) {
 	var operations []*api.Operation
 	var failures []error
-	setHash := managers.Hash()
-	for _, info := range secrets {
-		for index, version := range info.Versions {
-			if slices.ContainsFunc(version.ManagerSetHashes, func(hash []byte) bool { return bytes.Equal(hash, setHash[:]) }) {
+	for _, version := range versions {
+		hasShares := version.hasSharesFor(managers)
+		if hasShares && !version.HasVoidShares {
+			continue
+		}
+		if err := c.checkRecoveryKey(recoveryKey); err != nil {
+			return nil, err
+		}
+		shares, err := secret.Reshare(recoveryKey, version.name, version.SecretVersionInfo, managers)
+		if err != nil {
+			err = fmt.Errorf("%w: it is malformed, or sealed to an earlier recovery key", err)
+			if onMalformed != nil {
+				onMalformed(err)
+			} else if version.isNewest {
+				failures = append(failures, fmt.Errorf("%w, so update or remove it", err))
 				continue
 			}
-			if err := c.checkRecoveryKey(recoveryKey); err != nil {
-				return nil, err
+			if hasShares {
+				continue
 			}
-			shares, err := secret.Reshare(recoveryKey, info.Name, version, managers)
-			if err != nil {
-				err = fmt.Errorf("%w: it is malformed, or sealed to an earlier recovery key", err)
-				if onMalformed != nil {
-					onMalformed(err)
-				} else if index == len(info.Versions)-1 && !info.isRemoved {
-					failures = append(failures, fmt.Errorf("%w, so update or remove it", err))
-					continue
-				}
-				shares = secret.CreateVoidShares(managers)
-			}
-			reshare := &api.ReshareSecret{Name: info.Name, Version: version.Version, Shares: shares, Digest: version.Digest, IsRemoved: info.isRemoved}
-			operations = append(operations, &api.Operation{Kind: &api.Operation_ReshareSecret{ReshareSecret: reshare}})
+			shares = secret.CreateVoidShares(managers)
 		}
+		operations = append(operations, version.makeReshare(shares))
 	}
 	return operations, errors.Join(failures...)
 }

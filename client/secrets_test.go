@@ -27,11 +27,11 @@ func TestVersionOfAnEarlierRecoveryKeyFailsAResharingUntilItIsSuperseded(t *test
 			})
 		}
 		addVersion(earlierKey.PublicKey().Bytes())
-		if _, err := c.splitSecrets([]sharedSecret{{SecretInfo: info}}, f.epoch.RecoveryKey, managers, nil); err == nil || !strings.Contains(err.Error(), "update or remove it") {
+		if _, err := c.splitSecrets(appendSharedVersions(nil, info, false), f.epoch.RecoveryKey, managers, nil); err == nil || !strings.Contains(err.Error(), "update or remove it") {
 			t.Errorf("without a new value the error is %v, expected advice to update the secret", err)
 		}
 		addVersion(c.Trust().Genesis().RecoveryKey)
-		if operations, err := c.splitSecrets([]sharedSecret{{SecretInfo: info}}, f.epoch.RecoveryKey, managers, nil); err != nil || len(operations) != 2 {
+		if operations, err := c.splitSecrets(appendSharedVersions(nil, info, false), f.epoch.RecoveryKey, managers, nil); err != nil || len(operations) != 2 {
 			t.Errorf("with a new value there are %d operations and the error %v, expected 2 and none", len(operations), err)
 		}
 	})

@@ -31,6 +31,8 @@ func (r *clientRequest) decodeQuery() (fieldCount int, err error) {
 	return fieldCount, nil
 }
 
+func (r *clientRequest) isHandoverStep() bool { return r.Deal != nil || r.Accept != nil }
+
 // estimateRequestTime returns the charge for request, beside its decoding and its commands.
 func estimateRequestTime(request *clientRequest) time.Duration {
 	if request.Relay != nil || request.KeyOffer || request.SecretComparison != nil || request.ConfirmTasksOf != "" || request.RaisePlan ||
@@ -42,7 +44,7 @@ func estimateRequestTime(request *clientRequest) time.Duration {
 
 func needsResponse(request *clientRequest) bool {
 	return request.Read != nil || request.Status || request.KeyOffer || request.Relay != nil || request.Backup != nil ||
-		request.SecretComparison != nil || request.ConfirmTasksOf != "" || request.RaisePlan
+		request.SecretComparison != nil || request.ConfirmTasksOf != "" || request.RaisePlan || request.isHandoverStep()
 }
 
 // getReadHeight returns 0 if the manager serves no fresh read.
@@ -81,6 +83,12 @@ func (m *Manager) respondToRequest(ctx context.Context, client *clientStream, re
 	if err == nil && request.SecretComparison != nil {
 		response.SecretComparison, err = m.compareSecret(ctx, key, request.SecretComparison)
 	}
+	if err == nil && request.Deal != nil {
+		response.Dealings, err = m.dealShares(ctx, request.Deal)
+	}
+	if err == nil && request.Accept != nil {
+		response.Acceptances, err = m.acceptDealings(ctx, request.Accept)
+	}
 	if err == nil && request.RaisePlan {
 		response.RaisePlan, err = m.planRaise(ctx)
 	}
@@ -94,7 +102,8 @@ func (m *Manager) respondToRequest(ctx context.Context, client *clientStream, re
 }
 
 func (m *Manager) authorizeRequest(key certificate.PublicKey, request *clientRequest) error {
-	if !request.Status && !request.KeyOffer && request.Relay == nil && request.Backup == nil && !request.RaisePlan {
+	needsAdministrator := request.KeyOffer || request.RaisePlan || request.isHandoverStep()
+	if !request.Status && request.Relay == nil && request.Backup == nil && !needsAdministrator {
 		// The state authorizes each query and comparison itself.
 		return nil
 	}
@@ -103,12 +112,12 @@ func (m *Manager) authorizeRequest(key certificate.PublicKey, request *clientReq
 		return fmt.Errorf("key %s is not the key of an operator", key)
 	}
 	if operator.BackupOnly {
-		if request.Status || request.KeyOffer || request.Relay != nil || request.RaisePlan {
+		if request.Status || request.Relay != nil || needsAdministrator {
 			return fmt.Errorf("operator %q may only take backups", operator.Name)
 		}
 		return nil
 	}
-	if (request.KeyOffer || request.Backup != nil || request.RaisePlan) && (operator.Role != api.Role_ROLE_ADMIN || operator.ServicePrefix != "") {
+	if (needsAdministrator || request.Backup != nil) && (operator.Role != api.Role_ROLE_ADMIN || operator.ServicePrefix != "") {
 		return fmt.Errorf("operator %q is not an administrator of the whole cluster", operator.Name)
 	}
 	return nil

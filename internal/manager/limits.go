@@ -13,6 +13,8 @@ const (
 
 	// maxClientRequests bounds the outstanding requests of one client stream, commands aside.
 	maxClientRequests = 256
+	// The dealings of a replacement get half of the processors, and at most maxDealingSlots.
+	maxDealingSlots = 4
 	// requestOverheadBytes is charged for the goroutine of each outstanding request.
 	requestOverheadBytes = 16 << 10
 

@@ -1,7 +1,10 @@
 package manager
 
 import (
+	"runtime"
 	"time"
+
+	"golang.org/x/sync/semaphore"
 
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/async/fairshare"
@@ -23,6 +26,8 @@ type resources struct {
 	forwardedTotal    *fairshare.Rate[string]
 	// secretComparisons bounds a deployer's guesses of secret values.
 	secretComparisons *fairshare.Rate[certificate.PublicKey]
+	// dealingSlots bounds the processors that split secrets during a replacement. Only administrators use them.
+	dealingSlots *semaphore.Weighted
 
 	// These are indexed by peer. Work beyond them is dropped, so a debt never exceeds the cost of one message or batch.
 	peerReports, peerCommands *fairshare.Rate[int]
@@ -37,6 +42,7 @@ func newResources(monitor *fairshare.Monitor) resources {
 		forwardedCommands: fairshare.NewRate[key](monitor.NewResource("forwarded_commands"), forwardedCommandLimits),
 		forwardedTotal:    fairshare.NewRate[string](monitor.NewResource("forwarded_total"), forwardedTotalLimits),
 		secretComparisons: fairshare.NewRate[key](monitor.NewResource("secret_comparisons"), secretComparisonLimits),
+		dealingSlots:      semaphore.NewWeighted(int64(min(max(runtime.GOMAXPROCS(0)/2, 1), maxDealingSlots))),
 		peerReports:       fairshare.NewRate[int](monitor.NewResource("peer_reports"), peerReportLimits),
 		peerCommands:      fairshare.NewRate[int](monitor.NewResource("peer_commands"), peerCommandLimits),
 	}

@@ -285,8 +285,6 @@ func (s *scenario) replaceManager(member *testcluster.Manager) *testcluster.Mana
 	ctx, cancel := context.WithTimeout(s.t.Context(), testcluster.Timeout)
 	defer cancel()
 	learner := s.AddLearner()
-	require.NoError(s.t, s.Client.ReplaceManager(ctx, client.ReplaceOptions{
-		OldName: member.Identity.Name, Newcomer: learner.Identity, RecoveryKey: s.loadRecoveryKey(),
-	}))
+	require.NoError(s.t, s.Client.ReplaceManager(ctx, client.ReplaceOptions{OldName: member.Identity.Name, Newcomer: learner.Identity}))
 	return learner
 }

@@ -257,6 +257,18 @@ var verificationBugs = []plantedBug{
 		test:        "internal/manager TestShareIsRefusedOnceTheTaskIsRemoved",
 	},
 	{
+		name: "a dealer's share need not be collinear", file: "internal/secret/dealing.go",
+		original:    "return nil, errNotCollinear",
+		replacement: "_ = errNotCollinear",
+		test:        "internal/secret TestNoFalseDealingIsAccepted",
+	},
+	{
+		name: "a subshare need not match its points", file: "internal/secret/dealing.go",
+		original:    "!secretsharing.Verify(threshold, subshare, secretsharing.SecretCommitment{sharePoint, slopePoint})",
+		replacement: "false",
+		test:        "internal/secret TestNoFalseDealingIsAccepted",
+	},
+	{
 		name: "a key offer needs no signature", file: "internal/state/membership.go",
 		original:    "offers[0]); err != nil",
 		replacement: "offers[0]); err != nil && false",

@@ -24,6 +24,7 @@ func decodeAssignment(update *workerpb.AssignmentUpdate) *workerpb.Assignment {
 type assignmentForger struct {
 	omissionFault
 	assignmentCount uint64
+	replacement     replacementRecorder
 }
 
 func (f *assignmentForger) handleTick(now time.Time) {

@@ -21,7 +21,9 @@ func newManagerReplaceCommand(a *app.App) *cobra.Command {
 			"The other three get fresh keys, and every secret is split afresh. After an interruption, run it again to resume.",
 	}
 	flags := command.Flags()
-	recoveryKeyPath := flags.String("recovery-key", "", "recovery key `file`; required if the cluster has secrets")
+	recoveryKeyPath := flags.String("recovery-key", "", "split the secrets with the recovery key in this `file`, instead of asking the other three managers")
+	voidsUnverified := flags.Bool("void-unverified", false, "make the secrets whose new shares cannot be verified unreadable, until 'secret reshare'")
+	command.MarkFlagsMutuallyExclusive("recovery-key", "void-unverified")
 	cancel := flags.Bool("cancel", false, "abandon the replacement in progress")
 	waitTimeout := addWaitTimeoutFlag(command, "the whole replacement")
 	command.Args = func(command *cobra.Command, arguments []string) error {
@@ -40,7 +42,7 @@ func newManagerReplaceCommand(a *app.App) *cobra.Command {
 		}
 		// The first progress report follows the first change of the cluster.
 		hasBegun := false
-		options := client.ReplaceOptions{OldName: arguments[0], Progress: func(step string) {
+		options := client.ReplaceOptions{OldName: arguments[0], VoidsUnverified: *voidsUnverified, Progress: func(step string) {
 			hasBegun = true
 			output.PrintLine(a.Stderr, "%s", step)
 		}}

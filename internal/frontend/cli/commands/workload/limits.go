@@ -9,6 +9,8 @@ const (
 	pastTaskTimeout = 2 * time.Second
 	// reportPollInterval is how often `restore finish` checks whether the workers have reported their copies.
 	reportPollInterval = 100 * time.Millisecond
+	// reshareTimeout bounds `secret reshare`, which sends a command for every 64 versions.
+	reshareTimeout = 10 * time.Minute
 	// maxConcurrentListReads is the number of names whose tasks `ps` reads at once.
 	maxConcurrentListReads = 8
 )

@@ -37,6 +37,7 @@ func NewSecretCommand(a *app.App) *cobra.Command {
 		listing.NewInspectCommand(a, "inspect SECRET...", "Show secrets, without their values, as JSON", (*app.Connection).GetSecret),
 		newSecretRemoveCommand(a),
 		newSecretRestoreCommand(a),
+		newSecretReshareCommand(a),
 	)
 	return group
 }
