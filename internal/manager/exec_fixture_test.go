@@ -138,8 +138,8 @@ func (c *execCluster) runEcho(input io.Reader) (string, error) {
 	return output.String(), err
 }
 
-// startEcho returns once the process runs. Its input stays open until the end of the test, unless the caller closes it.
-func (c *execCluster) startEcho() (input io.WriteCloser, result <-chan error) {
+// startEcho returns once the process runs. Its input stays open until the end of the test.
+func (c *execCluster) startEcho() <-chan error {
 	reader, writer := io.Pipe()
 	c.t.Cleanup(func() { _ = writer.Close() })
 	results := make(chan error, 1)
@@ -148,7 +148,7 @@ func (c *execCluster) startEcho() (input io.WriteCloser, result <-chan error) {
 		results <- err
 	}()
 	c.waitForProcesses(1)
-	return writer, results
+	return results
 }
 
 func (c *execCluster) waitForProcesses(count int32) {

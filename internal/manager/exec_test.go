@@ -42,7 +42,7 @@ func forbidExec(c *execCluster) {
 func TestExecSessionOutlastsItsGrantOnlyIfRenewed(t *testing.T) {
 	runWithExecCluster(t, testcluster.Options{}, func(t *testing.T, c *execCluster) {
 		c.keepsStreamsOpen.Store(true)
-		_, forbiddenResult := c.startEcho()
+		forbiddenResult := c.startEcho()
 		forbidExec(c)
 		reader, writer := io.Pipe()
 		go func() {
@@ -92,7 +92,7 @@ func TestExecProcessEndsWithItsAuthorization(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			runWithExecCluster(t, testcluster.Options{}, func(t *testing.T, c *execCluster) {
 				c.keepsStreamsOpen.Store(test.isRelayFaulty)
-				_, result := c.startEcho()
+				result := c.startEcho()
 				test.revoke(c)
 				time.Sleep(test.timeout)
 				require.Zero(t, c.runtime.runningCount.Load(), "running processes")
