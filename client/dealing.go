@@ -19,7 +19,7 @@ import (
 )
 
 // UnverifiedSecretsError is the error of a replacement without the recovery key in which the staged managers could not verify their new
-// shares of some versions. All other versions have their shares, and nothing is lost.
+// shares of some versions that ReplaceOptions.VoidableSecrets does not name. Nothing is lost.
 type UnverifiedSecretsError struct {
 	// Problems has a line for each version, with what a manager claims about it.
 	Problems []string
@@ -31,8 +31,8 @@ func (e *UnverifiedSecretsError) Error() string {
 	if omittedCount := len(e.Problems) - maxListedProblems; omittedCount > 0 {
 		problems += fmt.Sprintf("; and %d more", omittedCount)
 	}
-	return fmt.Sprintf("the new shares of %d secret versions cannot be verified: give --recovery-key, or --void-unverified to make them unreadable "+
-		"until `quorate secret reshare` or a new value: %s", len(e.Problems), problems)
+	return fmt.Sprintf("the new shares of %d secret versions cannot be verified: give --recovery-key, or name each secret in --void-unverified to make it "+
+		"unreadable until `quorate secret reshare` or a new value: %s", len(e.Problems), problems)
 }
 
 // versionKey identifies a sharedVersion in a map.
@@ -83,7 +83,7 @@ func (r *replacement) dealSecrets(ctx context.Context, staged *certificate.Manag
 	return relay.storedCount, errors.Join(fmt.Errorf("the secrets have changed during each of %d attempts to split them", maxAttempts), err)
 }
 
-// voidVersions gives versions shares that no manager can open. Unless VoidsUnverified is set, it fails if one was readable until now.
+// voidVersions gives versions shares that no manager can open. It voids none if one was readable until now and is not in VoidableSecrets.
 func (d *dealingRelay) voidVersions(ctx context.Context, versions []sharedVersion) error {
 	var unverified, warnings []string
 	var operations []*api.Operation
@@ -91,12 +91,14 @@ func (d *dealingRelay) voidVersions(ctx context.Context, versions []sharedVersio
 		description := fmt.Sprintf("%s has no usable shares", version)
 		if problem := d.problems[version.getKey()]; problem != "" {
 			description = fmt.Sprintf("%s: %s", version, problem)
-			unverified = append(unverified, description)
+			if !slices.Contains(d.VoidableSecrets, version.name) {
+				unverified = append(unverified, description)
+			}
 		}
 		warnings = append(warnings, fmt.Sprintf("warning: %s; no new task can read it until `quorate secret reshare` or a new value", description))
 		operations = append(operations, version.makeReshare(secret.CreateVoidShares(d.handover.Staged)))
 	}
-	if len(unverified) > 0 && !d.VoidsUnverified {
+	if len(unverified) > 0 {
 		return &UnverifiedSecretsError{unverified}
 	}
 	for _, warning := range warnings {

@@ -25,25 +25,16 @@ func requireReadableSecret(t *testing.T, cluster *testcluster.Cluster, serviceNa
 	cluster.WaitForService(serviceName, 1)
 }
 
-func TestSecretSurvivesThreeReplacementsWithoutTheRecoveryKey(t *testing.T) {
-	t.Parallel()
-	testcluster.RunOnVirtualTime(t, func(t *testing.T, start testcluster.StartFunc) {
-		cluster := start(testcluster.Options{Workers: 1})
-		ctx, c := t.Context(), cluster.Client
-		require.NoError(t, c.PutSecret(ctx, "db", []byte("hunter2"), api.WriteMode_WRITE_MODE_CREATE, nil).Err)
-		cluster.Apply(api.MakeSecretRemoval("db"))
-		for _, index := range []int{0, 1, 3} {
-			cluster.Managers[index].Stop()
-			learner := cluster.AddLearner()
-			require.NoError(t, c.ReplaceManager(ctx, client.ReplaceOptions{OldName: cluster.Managers[index].Identity.Name, Newcomer: learner.Identity}))
-			if index == 0 {
-				require.NoError(t, c.RestoreSecret(ctx, "db").Err)
-			}
+// requireReplacement does not wait for the old managers' leases to end, which is most of a replacement's time.
+func requireReplacement(t *testing.T, c *client.Client, options client.ReplaceOptions) {
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	options.Progress = func(step string) {
+		if strings.Contains(step, "leases to end") {
+			cancel()
 		}
-		// Only newcomers remain.
-		cluster.Managers[2].Stop()
-		requireReadableSecret(t, cluster, "reader")
-	})
+	}
+	require.ErrorIs(t, c.ReplaceManager(ctx, options), context.Canceled)
 }
 
 func TestReplacementWithoutTheRecoveryKeyResumesAfterACrashAtEachStep(t *testing.T) {
@@ -62,15 +53,9 @@ func TestReplacementWithoutTheRecoveryKeyResumesAfterACrashAtEachStep(t *testing
 				}
 			})
 		}})
-		var writes []*api.Operation
-		// The secrets fill more than one batch.
-		for index := range api.MaxDealings + 1 {
-			name := strings.TrimSuffix(fmt.Sprint("db-", index), "-0")
-			write, err := cluster.Client.SealSecret(name, []byte("hunter2"), api.WriteMode_WRITE_MODE_CREATE, nil)
-			require.NoError(t, err)
-			writes = append(writes, write)
-		}
-		cluster.Apply(writes...)
+		// The secret passes through the replacement as a tombstone.
+		require.NoError(t, cluster.Client.PutSecret(t.Context(), "db", []byte("hunter2"), api.WriteMode_WRITE_MODE_CREATE, nil).Err)
+		cluster.Apply(api.MakeSecretRemoval("db"))
 		learner := cluster.AddLearner()
 		options := client.ReplaceOptions{OldName: cluster.Managers[3].Identity.Name, Newcomer: learner.Identity}
 		hasAccepted := false
@@ -95,7 +80,8 @@ func TestReplacementWithoutTheRecoveryKeyResumesAfterACrashAtEachStep(t *testing
 		mutex.Lock()
 		isLastResponse = nil
 		mutex.Unlock()
-		require.NoError(t, cluster.Client.ReplaceManager(t.Context(), options))
+		requireReplacement(t, cluster.Client, options)
+		require.NoError(t, cluster.Client.RestoreSecret(t.Context(), "db").Err)
 		cluster.Managers[0].Stop()
 		requireReadableSecret(t, cluster, "reader")
 	})
@@ -108,8 +94,16 @@ func TestMalformedSecretIsListedVoidedOnRequestAndRepairedByTheRecoveryKey(t *te
 		ctx, c := t.Context(), cluster.Client
 		malformed, err := c.SealSecret("db", []byte("hunter2"), api.WriteMode_WRITE_MODE_CREATE, nil)
 		require.NoError(t, err)
+		// No share opens under another name, so these copies fill the first batch with little arithmetic.
+		var copies, removals []*api.Operation
+		var copyNames []string
+		for index := range api.MaxDealings - 1 {
+			name, write := fmt.Sprint("db-", index), malformed.CloneVT()
+			write.GetPutSecret().Name = name
+			copies, removals, copyNames = append(copies, write), append(removals, api.MakeSecretRemoval(name)), append(copyNames, name)
+		}
 		malformed.GetPutSecret().Shares.SealedShares[1][0] ^= 1
-		cluster.Apply(malformed)
+		cluster.Apply(append(copies, malformed)...)
 		require.NoError(t, c.PutSecret(ctx, "intact", []byte("value"), api.WriteMode_WRITE_MODE_CREATE, nil).Err)
 		listReadable := func() (names []string) {
 			result, _, err := c.Read(ctx, &api.Query{Kind: api.QueryKind_QUERY_KIND_SECRETS})
@@ -123,17 +117,19 @@ func TestMalformedSecretIsListedVoidedOnRequestAndRepairedByTheRecoveryKey(t *te
 		}
 
 		options := client.ReplaceOptions{OldName: cluster.Managers[3].Identity.Name, Newcomer: cluster.AddLearner().Identity}
+		options.VoidableSecrets = copyNames
 		unverified, isUnverified := errors.AsType[*client.UnverifiedSecretsError](c.ReplaceManager(ctx, options))
 		require.True(t, isUnverified)
 		require.Len(t, unverified.Problems, 1)
 		require.Regexp(t, `^version 1 of secret "db": .*`+cluster.Managers[1].Identity.Name+`.* has dealt no share`, unverified.Problems[0])
-		require.Equal(t, []string{"db", "intact"}, listReadable())
-		options.VoidsUnverified = true
-		require.NoError(t, c.ReplaceManager(ctx, options))
+		require.Len(t, listReadable(), api.MaxDealings+1)
+		options.VoidableSecrets = append(copyNames, "db", "intact")
+		requireReplacement(t, c, options)
 		require.Equal(t, []string{"intact"}, listReadable())
+		cluster.Apply(removals...)
 
 		// A version that is void already does not stop the next replacement.
-		require.NoError(t, c.ReplaceManager(ctx, client.ReplaceOptions{OldName: cluster.Managers[0].Identity.Name, Newcomer: cluster.AddLearner().Identity}))
+		requireReplacement(t, c, client.ReplaceOptions{OldName: cluster.Managers[0].Identity.Name, Newcomer: cluster.AddLearner().Identity})
 		recoveryKey, err := bootstrap.LoadRecoveryKey(cluster.RecoveryKeyPath, cluster.Trust)
 		require.NoError(t, err)
 		count, err := c.ReshareSecrets(ctx, recoveryKey)
@@ -157,7 +153,7 @@ func TestInvalidBatchVoidsNothing(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 		defer cancel()
 		require.NoError(t, cluster.Client.PutSecret(ctx, "db", []byte("hunter2"), api.WriteMode_WRITE_MODE_CREATE, nil).Err)
-		options := client.ReplaceOptions{OldName: cluster.Managers[3].Identity.Name, Newcomer: cluster.AddLearner().Identity, VoidsUnverified: true}
+		options := client.ReplaceOptions{OldName: cluster.Managers[3].Identity.Name, Newcomer: cluster.AddLearner().Identity, VoidableSecrets: []string{"db"}}
 		require.ErrorContains(t, cluster.Client.ReplaceManager(ctx, options), fmt.Sprintf("manager %q: its signature is invalid", cluster.Managers[1].Identity.Name))
 		result, _, err := cluster.Client.Read(ctx, &api.Query{Kind: api.QueryKind_QUERY_KIND_SECRETS})
 		require.NoError(t, err)

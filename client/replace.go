@@ -27,9 +27,9 @@ type ReplaceOptions struct {
 	// RecoveryKey, if set, splits the secrets, and never leaves the process. Otherwise the three other managers split them, and any of
 	// those can make that fail. Below feature level 5, a cluster with secrets requires it.
 	RecoveryKey hpke.PrivateKey
-	// VoidsUnverified makes the versions of an UnverifiedSecretsError unreadable, so that the replacement completes. ReshareSecrets
-	// reverses that, with the recovery key.
-	VoidsUnverified bool
+	// VoidableSecrets names the secrets, removed ones included, whose unverified versions become unreadable instead of causing an
+	// UnverifiedSecretsError. One faulty manager can make any version unverified. ReshareSecrets repairs them, with the recovery key.
+	VoidableSecrets []string
 	// Progress, if set, receives a line of text for each step.
 	Progress func(string)
 }

@@ -66,7 +66,7 @@ func (c *Client) SealSecret(name string, value []byte, mode api.WriteMode, label
 }
 
 // ReshareSecrets gives the current managers shares of every secret version that has no usable ones, as after a restore or a
-// replacement with VoidsUnverified, and returns the number of those versions. recoveryKey never leaves the process.
+// replacement with VoidableSecrets, and returns the number of those versions. recoveryKey never leaves the process.
 func (c *Client) ReshareSecrets(ctx context.Context, recoveryKey hpke.PrivateKey) (int, error) {
 	current, _, err := c.waitForGrant(ctx)
 	if err != nil {

@@ -31,3 +31,23 @@ load average of 40 to 90. The cluster has 10,000 secrets and no workers, in one 
 The gap of 732 ms was not examined. On separate processes, with 9,992 versions and the old manager dead, one replacement took 16.8 s. Each survivor used 23 s
 of CPU time, or 2.3 ms for each version, and the newcomer 15 s. That cluster had started on release 0.4.0, and it was its third replacement without the key.
 A task then read a secret of 0.4.0 from the three newcomers.
+
+## Review
+
+A model that had not written the protocol derived its argument again from the code, and from CIRCL 1.6.5. That is not a proof, or an audit by a cryptographer.
+It found no way to obtain two shares of one line with one faulty manager in each set, and two bugs, which are fixed:
+[LOSS-96](bugs/loss-96-void-any-secret.md) and [SEC-31](bugs/sec-31-padded-dealings.md).
+
+| attack | why it fails |
+| --- | --- |
+| A member collects the subshares of many runs. | Each has a fresh uniform slope, and the member's ID is never 0. |
+| The client mixes the dealings of several runs, or of two versions with one digest. | A member returns only a ciphertext to its own key. Its verdict depends on points that the client already has. |
+| A dealer submits a stored share or another dealer's subshare, to have it decrypted. | The HPKE context differs in its purpose or its dealer. |
+| The points s_i·G are public. | They add nothing for an administrator, who can already obtain them by sending G as the blinded value of a comparison. |
+| A stolen administrator key chooses the recipients. | They come from the committed state. Survivors sign their own next keys, and a threshold of 2 covers `BeginReplacement`, which names the newcomer. |
+| Dealings or key offers are replayed after a cancellation, or in a restored cluster. | The staged keys are retired, and the set hashes and the cluster ID differ. |
+| A point or scalar is malformed. | CIRCL rejects invalid elements and unreduced scalars, and the group has prime order. A slope of 0 exposes only its dealer's share. |
+| A member stores a false share. | It can replace only its own, so three good ones remain. |
+
+Three limits were added to the protocol's page: a replacement that is only staged already exposes the secrets to two of its members, members cannot check
+the key commitment, and administrators share the slots for dealings. The overwriting of slopes stays best effort, as is that of the old shares themselves.

@@ -21,6 +21,10 @@ func signBatch(key *certificate.PrivateKey, scope certificate.Scope, batch api.M
 
 // openBatch decodes signed into batch, if manager signer of managers has signed it.
 func openBatch(managers *certificate.Managers, signer int, domain certificate.Domain, signed *api.SignedBatch, batch api.GeneratedMessage) error {
+	// The client relays signed with its unknown fields. A member that refused an oversized request would be reported in the signer's stead.
+	if size := signed.SizeVT(); size > maxBatchBytes {
+		return fmt.Errorf("it has %d bytes, limit %d", size, maxBatchBytes)
+	}
 	if !managers.VerifySignature(uint32(signer), domain, signed.GetBatch(), signed.GetSignature()) {
 		return errors.New("its signature is invalid")
 	}

@@ -3,13 +3,16 @@ package secret_test
 import (
 	"bytes"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/secret"
+	"github.com/quorate/quorate/internal/state/spec"
 	"github.com/quorate/quorate/internal/wire/link/linktest"
 )
 
@@ -138,7 +141,7 @@ func TestMemberNeedsOneBatchOfEachSurvivorForTheSameVersionsAndSets(t *testing.T
 		"other manager sets":   {newHandoverFixture(t, epoch, f.stored, 3).dealHonestly()[2]},
 		"different versions":   {f.sign(2, otherName), f.sign(2)},
 		"wrong size":           {f.sign(2, &api.Dealing{Name: "db"})},
-		"limit":                {f.sign(2, slices.Repeat([]*api.Dealing{otherName}, api.MaxDealings+1)...)},
+		"dealings, limit":      {f.sign(2, slices.Repeat([]*api.Dealing{otherName}, api.MaxDealings+1)...)},
 	} {
 		for _, third := range replacements {
 			_, err := f.respond(0, []*api.SignedBatch{honest[0], honest[1], third})
@@ -154,4 +157,22 @@ func TestMemberNeedsOneBatchOfEachSurvivorForTheSameVersionsAndSets(t *testing.T
 	require.ErrorContains(t, err, "other dealings")
 	_, err = f.VerifyAcceptances(1, response, honest, 1)
 	require.ErrorContains(t, err, "signature is invalid")
+}
+
+func TestBatchSizeLimitAdmitsTheLongestNamesAndNoPadding(t *testing.T) {
+	epoch := linktest.NewEpoch(t)
+	f := newHandoverFixture(t, epoch, sealSecret(t, epoch, []byte("value")), 3)
+	dealing := f.deal(0, f.stored.openShares(t, epoch)[0])
+	dealing.Name = strings.Repeat("n", spec.MaxNameLength)
+	largest := f.sign(0, slices.Repeat([]*api.Dealing{dealing}, api.MaxDealings)...)
+	_, err := f.VerifyDealings(0, largest)
+	require.NoError(t, err)
+
+	// The signature does not cover an unknown field of the envelope.
+	dealing.SlopePoint = make([]byte, 1<<20)
+	largest.ProtoReflect().SetUnknown(protowire.AppendBytes(protowire.AppendTag(nil, 15, protowire.BytesType), dealing.SlopePoint))
+	for _, padded := range []*api.SignedBatch{f.sign(0, dealing), largest} {
+		_, err = f.VerifyDealings(0, padded)
+		require.ErrorContains(t, err, "bytes, limit")
+	}
 }

@@ -13,6 +13,9 @@ const (
 	// MaxCiphertextBytes is the size of the ciphertext of the largest value.
 	MaxCiphertextBytes = api.MaxSecretBytes + CiphertextOverheadBytes
 
+	// maxBatchBytes bounds an api.SignedBatch. The dealing of a secret with the longest name takes less than 600 bytes.
+	maxBatchBytes = api.MaxDealings << 10
+
 	scalarBytes = 32
 	nonceBytes  = 12
 )

@@ -30,10 +30,12 @@ func TestFalseDealingsChangeNoStoredShare(t *testing.T) {
 		}
 		before := readSecrets()
 		options := client.ReplaceOptions{OldName: f.Managers[recoveringIndex].Identity.Name, Newcomer: f.AddLearner().Identity}
+		// The consent to void one secret does not extend to the others that the faulty manager makes unverified.
+		options.VoidableSecrets = []string{"s6"}
 		err := f.Client.ReplaceManager(ctx, options)
 		unverified, isUnverified := errors.AsType[*client.UnverifiedSecretsError](err)
 		require.True(t, isUnverified, "the error is %v", err)
-		require.Len(t, unverified.Problems, secretCount)
+		require.Len(t, unverified.Problems, secretCount-1)
 		require.Contains(t, unverified.Problems[0], "not those of one key")
 		require.Contains(t, unverified.Problems[1], "false subshare")
 		require.EqualValues(t, secretCount, f.faulty.GetCounts()[byzantine.FalseDealings])

@@ -22,7 +22,8 @@ func newManagerReplaceCommand(a *app.App) *cobra.Command {
 	}
 	flags := command.Flags()
 	recoveryKeyPath := flags.String("recovery-key", "", "split the secrets with the recovery key in this `file`, instead of asking the other three managers")
-	voidsUnverified := flags.Bool("void-unverified", false, "make the secrets whose new shares cannot be verified unreadable, until 'secret reshare'")
+	voidableSecrets := flags.StringSlice("void-unverified", nil,
+		"if the new shares of this `secret` cannot be verified, make it unreadable until 'secret reshare'; may be repeated")
 	command.MarkFlagsMutuallyExclusive("recovery-key", "void-unverified")
 	cancel := flags.Bool("cancel", false, "abandon the replacement in progress")
 	waitTimeout := addWaitTimeoutFlag(command, "the whole replacement")
@@ -42,7 +43,7 @@ func newManagerReplaceCommand(a *app.App) *cobra.Command {
 		}
 		// The first progress report follows the first change of the cluster.
 		hasBegun := false
-		options := client.ReplaceOptions{OldName: arguments[0], VoidsUnverified: *voidsUnverified, Progress: func(step string) {
+		options := client.ReplaceOptions{OldName: arguments[0], VoidableSecrets: *voidableSecrets, Progress: func(step string) {
 			hasBegun = true
 			output.PrintLine(a.Stderr, "%s", step)
 		}}
