@@ -123,7 +123,7 @@ func TestMalformedSecretIsListedVoidedOnRequestAndRepairedByTheRecoveryKey(t *te
 		require.Len(t, unverified.Problems, 1)
 		require.Regexp(t, `^version 1 of secret "db": .*`+cluster.Managers[1].Identity.Name+`.* has dealt no share`, unverified.Problems[0])
 		require.Len(t, listReadable(), api.MaxDealings+1)
-		options.VoidableSecrets = append(copyNames, "db", "intact")
+		options.VoidableSecrets = append(options.VoidableSecrets, "db", "intact")
 		requireReplacement(t, c, options)
 		require.Equal(t, []string{"intact"}, listReadable())
 		cluster.Apply(removals...)

@@ -51,3 +51,7 @@ It found no way to obtain two shares of one line with one faulty manager in each
 
 Three limits were added to the protocol's page: a replacement that is only staged already exposes the secrets to two of its members, members cannot check
 the key commitment, and administrators share the slots for dealings. The overwriting of slopes stays best effort, as is that of the old shares themselves.
+
+The review also ran three replacements on separate processes, with 200 secrets, one of them removed. It sent SIGKILL to the CLI after the staging and after
+the split, and after the staging to a survivor, the newcomer and all managers, and it cancelled one staged attempt. Tasks then read all 200 values from the
+three newcomers.
