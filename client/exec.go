@@ -33,7 +33,8 @@ type ExecOptions struct {
 	Stdin io.Reader
 	// Stdout and Stderr receive whatever the process writes, control characters included.
 	Stdout, Stderr io.Writer
-	// Terminal, if set, gives the process a terminal of that size. All output then goes to Stdout.
+	// Terminal, if set, gives the process a terminal of that size. All output then goes to Stdout, and the process does not
+	// see the end of Stdin.
 	Terminal *TerminalSize
 	// Resizes delivers later sizes of the terminal.
 	Resizes <-chan TerminalSize

@@ -21,7 +21,7 @@ const archiveBufferBytes = 32 << 10
 var errEmptyArchive = errors.New("the task has sent an empty archive")
 
 // extractArchive writes the entry name of archive, and the entries below it, to target. The archive is untrusted: any other entry
-// is an error, and no link or special file is created.
+// is an error, and no symbolic link or special file is created.
 func extractArchive(archive io.Reader, name, target string, reportSkip func(name string)) error {
 	reader := tar.NewReader(archive)
 	header, err := reader.Next()
@@ -70,6 +70,8 @@ func extractDirectory(reader *tar.Reader, first *tar.Header, target string, repo
 	}
 	defer root.Close()
 	prefix := strings.TrimPrefix(path.Clean(first.Name)+"/", "./")
+	// A hard link may name only a file that this copy has written.
+	isExtracted := map[string]bool{}
 	for {
 		header, err := reader.Next()
 		if errors.Is(err, io.EOF) {
@@ -78,6 +80,7 @@ func extractDirectory(reader *tar.Reader, first *tar.Header, target string, repo
 			return err
 		}
 		name, hasPrefix := strings.CutPrefix(path.Clean(header.Name), prefix)
+		linkedName := strings.TrimPrefix(path.Clean(header.Linkname), prefix)
 		switch {
 		case !hasPrefix || !filepath.IsLocal(name):
 			err = fmt.Errorf("the task has sent the entry %.128q, which is outside of the copied directory", header.Name)
@@ -85,6 +88,9 @@ func extractDirectory(reader *tar.Reader, first *tar.Header, target string, repo
 			err = root.MkdirAll(name, getMode(header))
 		case header.Typeflag == tar.TypeReg:
 			err = extractFile(root, name, header, reader, func() error { return nil })
+			isExtracted[name] = true
+		case header.Typeflag == tar.TypeLink && isExtracted[linkedName]:
+			err = linkFile(root, linkedName, name)
 		default:
 			reportSkip(prefix + name)
 		}
@@ -94,9 +100,24 @@ func extractDirectory(reader *tar.Reader, first *tar.Header, target string, repo
 	}
 }
 
+func generateTemporaryName(name string) string {
+	return filepath.Join(filepath.Dir(name), ".quorate-"+rand.Text())
+}
+
+// linkFile replaces name with a hard link to existingName.
+func linkFile(root *os.Root, existingName, name string) error {
+	temporaryName := generateTemporaryName(name)
+	if err := root.Link(existingName, temporaryName); err != nil {
+		return err
+	}
+	// The rename also leaves temporaryName if name is already that file.
+	defer root.Remove(temporaryName) //nolint:errcheck // It usually does not exist.
+	return root.Rename(temporaryName, name)
+}
+
 // extractFile replaces name only once content is complete and confirm has succeeded. The umask applies to the file's permissions.
 func extractFile(root *os.Root, name string, header *tar.Header, content io.Reader, confirm func() error) error {
-	temporaryName := filepath.Join(filepath.Dir(name), ".quorate-"+rand.Text())
+	temporaryName := generateTemporaryName(name)
 	file, err := root.OpenFile(temporaryName, os.O_WRONLY|os.O_CREATE|os.O_EXCL, header.FileInfo().Mode().Perm())
 	if err != nil {
 		return err
@@ -148,7 +169,9 @@ func writeArchiveEntry(writer *tar.Writer, source, name string, info fs.FileInfo
 	header := &tar.Header{Name: name, Mode: int64(info.Mode().Perm()), ModTime: info.ModTime().Truncate(time.Second)}
 	switch {
 	case info.IsDir():
-		header.Typeflag = tar.TypeDir
+		// Without the final "/.", GNU tar would delete a file or a symbolic link with that name. The owner needs all rights to
+		// create the entries.
+		header.Typeflag, header.Name, header.Mode = tar.TypeDir, name+"/.", header.Mode|0o700
 		return writer.WriteHeader(header)
 	case !info.Mode().IsRegular():
 		header.Typeflag = tar.TypeSymlink

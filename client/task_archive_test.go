@@ -7,15 +7,19 @@ import (
 	"io"
 	"io/fs"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
 	"testing/iotest"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/quorate/quorate/internal/verify/prerequisite"
 )
 
-// buildArchive takes "NAME/" for a directory, "NAME -> TARGET" for a symbolic link and "NAME" for a file with the content "new".
+// buildArchive takes "NAME/" for a directory, "NAME -> TARGET" for a symbolic link, "NAME = TARGET" for a hard link and
+// "NAME" for a file with the content "new".
 func buildArchive(t *testing.T, entries ...string) []byte {
 	var archive bytes.Buffer
 	writer := tar.NewWriter(&archive)
@@ -24,6 +28,8 @@ func buildArchive(t *testing.T, entries ...string) []byte {
 		header := &tar.Header{Name: name, Mode: 0o4755, Typeflag: tar.TypeReg, Size: 3}
 		if isLink {
 			header.Typeflag, header.Linkname, header.Size = tar.TypeSymlink, target, 0
+		} else if name, target, isHardLink := strings.Cut(entry, " = "); isHardLink {
+			header = &tar.Header{Name: name, Typeflag: tar.TypeLink, Linkname: target}
 		} else if strings.HasSuffix(name, "/") {
 			header.Typeflag, header.Size = tar.TypeDir, 0
 		}
@@ -64,6 +70,7 @@ func TestExtractionWritesNothingOutsideOfTheCopy(t *testing.T) {
 		{".", "./,OUTER/x", "outside of the copied directory", ""},
 		{"data", "./data/,./data/link -> ..,./data/link/x", "no such file", ""},
 		{"data", "./data/,./data/existing-link/x", "escapes", ""},
+		{"data", "./data/,./data/x,./data/y = ../x,./data/z = OUTER/x,./data/v = ./data/existing-link", "", "copy/x"},
 		{"data", "./data -> OUTER/x", "symbolic link", ""},
 	} {
 		outer := t.TempDir()
@@ -100,5 +107,39 @@ func TestSourcePathIsSplitAsByCp(t *testing.T) {
 	} {
 		directory, name := splitSourcePath(source)
 		require.Equal(t, expected, [2]string{directory, name}, source)
+	}
+}
+
+func TestExtractionKeepsEveryNameOfAFileWithHardLinks(t *testing.T) {
+	directory := t.TempDir()
+	require.NoError(t, os.WriteFile(directory+"/b", []byte("old"), 0o600))
+	archive := buildArchive(t, "./data/", "./data/a", "./data/b = ./data/a", "./data/a = ./data/a", "./data/sub/", "./data/sub/c = ./data/a")
+	require.NoError(t, extractArchive(bytes.NewReader(archive), "data", directory, func(name string) { t.Errorf("skipped %s", name) }))
+	require.Equal(t, map[string]string{"a": "new", "b": "new", "sub/c": "new"}, readRegularFiles(t, directory))
+}
+
+func TestCopiedDirectoryReplacesNoFileOrSymbolicLink(t *testing.T) {
+	prerequisite.RequireProgram(t, "tar")
+	source := t.TempDir()
+	require.NoError(t, os.WriteFile(source+"/x", []byte("new"), 0o600))
+	for _, name := range []string{"file", "link", "absent"} {
+		target := t.TempDir()
+		require.NoError(t, errors.Join(os.WriteFile(target+"/file", []byte("old"), 0o600), os.Mkdir(target+"/data", 0o700), os.Symlink("data", target+"/link")))
+		var archive bytes.Buffer
+		require.NoError(t, writeArchive(&archive, source, name, nil))
+		command := exec.CommandContext(t.Context(), "tar", "-x", "-o", "-f", "-", "-C", target)
+		command.Stdin = &archive
+		output, err := command.CombinedOutput()
+		require.Equal(t, name == "file", err != nil, "%s: %v: %s", name, err, output)
+		expected := map[string]map[string]string{
+			"file": {"file": "old"}, "link": {"file": "old", "data/x": "new"}, "absent": {"file": "old", "absent/x": "new"},
+		}
+		require.Equal(t, expected[name], readRegularFiles(t, target), name)
+	}
+}
+
+func TestTargetWithoutAFinalNameRequiresADirectory(t *testing.T) {
+	for target, expected := range map[string]bool{"/a/": true, "/a/.": true, "/a/..": true, ".": true, "/a": false, "/a.": false, "/a/.b": false} {
+		require.Equal(t, expected, requiresDirectory(target), target)
 	}
 }

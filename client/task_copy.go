@@ -25,7 +25,7 @@ type CopyOptions struct {
 	User string
 	// Manager is as in ExecOptions.
 	Manager string
-	// OnSkip, unless nil, is called with the name of each link or special file that is not copied. The task may have chosen it.
+	// OnSkip, unless nil, is called with the name of each symbolic link or special file that is not copied. The task may have chosen it.
 	OnSkip func(name string)
 }
 
@@ -37,7 +37,7 @@ func (o CopyOptions) reportSkip(name string) {
 
 // CopyFromTask copies the file or directory at taskPath, in a running container whose image has tar. If localPath is a directory,
 // the copy goes into it, and otherwise it gets that path. A taskPath that ends with "/." selects the content of a directory.
-// Links and special files are skipped. Whatever the task sends, nothing outside of the copy is written.
+// Symbolic links and special files are skipped. Whatever the task sends, nothing outside of the copy is written.
 func (c *Client) CopyFromTask(ctx context.Context, task *api.TaskReference, taskPath, localPath string, options CopyOptions) error {
 	if taskPath == "" || localPath == "" {
 		return errors.New("a path of the copy is empty")
@@ -100,7 +100,7 @@ func (c *Client) CopyToTask(ctx context.Context, task *api.TaskReference, localP
 	}
 	directory := taskPath
 	_, name := splitSourcePath(localPath)
-	if !strings.HasSuffix(taskPath, "/") {
+	if !requiresDirectory(taskPath) {
 		isDirectory, err := c.isTaskDirectory(ctx, task, taskPath, options)
 		if err != nil {
 			return err
@@ -119,6 +119,12 @@ func (c *Client) CopyToTask(ctx context.Context, task *api.TaskReference, localP
 	_ = reader.Close()
 	<-ended
 	return err
+}
+
+// requiresDirectory reports whether target can only be the path of a directory.
+func requiresDirectory(target string) bool {
+	_, name := path.Split(target)
+	return name == "" || name == "." || name == ".."
 }
 
 // isTaskDirectory uses tar, because the image need not have another program. It stops tar after the first entry.

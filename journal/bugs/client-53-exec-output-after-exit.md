@@ -12,4 +12,4 @@ Found by the feature's author (a model), before any release.
 
 **Test.** `TestTaskAccess`, `TestExecOutputIsDrainedOnlyAfterTheExit`.
 
-**Cost.** Up to 4 MiB for each session whose process has exited. An agent that is itself paused for those 2 s can still lose output, because the engine does not report the loss.
+**Cost.** Up to 4 MiB for each session whose process has exited. [CLIENT-63](client-63-exec-output-after-a-pause.md) covers an agent that is itself paused for those 2 s.

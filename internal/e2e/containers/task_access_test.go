@@ -82,8 +82,8 @@ func TestDebuggingPageRunsAsWritten(t *testing.T) {
 			output := f.runPageCommand(line, expected)
 			for expectedLine := range strings.Lines(expected) {
 				pattern := strings.NewReplacer(" … ", " .*", "… ", ".*").Replace(regexp.QuoteMeta(strings.TrimSpace(expectedLine)))
-				// The shell asks the terminal for the cursor's position after each prompt.
-				require.Regexp(t, pattern, strings.ReplaceAll(output, "\x1b[6n", ""), line)
+				// The shell asks the terminal for the cursor's position after each prompt, and redraws the first one if the terminal's size arrives later.
+				require.Regexp(t, pattern, strings.ReplaceAll(strings.ReplaceAll(output, "\x1b[6n", ""), "\r/ # \x1b[J", ""), line)
 			}
 		}
 	}
@@ -105,7 +105,7 @@ func (f *fixture) runPageCommand(line, expected string) string {
 	input, reader, output := lo.Must(command.StdinPipe()), bufio.NewReader(lo.Must(command.StdoutPipe())), ""
 	require.NoError(f.t, command.Start())
 	for index, typed := range strings.Split(expected, "\n") {
-		for strings.Count(output, prompt) <= index {
+		for strings.Count("\n"+output, "\n"+prompt) <= index {
 			character, err := reader.ReadByte()
 			require.NoError(f.t, err, "output so far: %q", output)
 			output += string(character)
@@ -147,6 +147,8 @@ func (f *fixture) checkExitCodes() {
 	f.expectExitCode("quorate task exec --unknown shop-web.1 sh", 125, "unknown flag")
 	f.expectExitCode(`echo input | B=2 quorate task exec -i -u 12:34 -w /tmp -e A=1 -e B shop-web.1 sh -c 'echo $A $B $PWD $(id -u) $# $(cat) >&2' name '' 2>&1 >/dev/null`,
 		0, "^1 2 /tmp 12 1 input\n$")
+	// The size may reach the terminal after the start of the process.
+	f.expectExitCode(`quorate task exec -t shop-web.1 sh -c 'until [ "$(stty size)" = "24 80" ]; do sleep 0.1; [ $((count += 1)) -lt 600 ] || exit; done'`, 0, "")
 	// The process exits with unread input.
 	f.expectExitCode("quorate task exec -i shop-web.1 sh -c 'echo done' </dev/zero", 0, "^done\n$")
 }

@@ -97,8 +97,10 @@ type execProcess struct {
 	hasTerminal bool
 	attached    client.HijackedResponse
 	// pid is 0 until the process is known to have started. With it, a kill needs no engine.
-	pid       int
-	hasExited atomic.Bool
+	pid int
+	// requestedAt precedes the start of the process.
+	requestedAt time.Time
+	hasExited   atomic.Bool
 }
 
 // StartProcess implements taskexec.Runtime.
@@ -113,7 +115,7 @@ func (d *Driver) StartProcess(ctx context.Context, taskID uint64, command taskex
 	if !hasKillCapability() {
 		return nil, errors.New("the worker needs root or CAP_KILL, without which it could not end the process")
 	}
-	p := &execProcess{driver: d, task: t, hasTerminal: command.Terminal != nil}
+	p := &execProcess{driver: d, task: t, hasTerminal: command.Terminal != nil, requestedAt: time.Now()}
 	size := client.ConsoleSize{Height: uint(command.Terminal.GetRows()), Width: uint(command.Terminal.GetColumns())}
 	created, err := d.getEngine().ExecCreate(ctx, t.containerID, client.ExecCreateOptions{
 		Cmd: command.Arguments, Env: command.Environment, User: command.User, WorkingDir: command.WorkingDirectory,
@@ -134,6 +136,8 @@ func (d *Driver) StartProcess(ctx context.Context, taskID uint64, command taskex
 	if err != nil {
 		return nil, errors.Join(err, p.Close())
 	}
+	// Engines before release 23.0 ignore ConsoleSize.
+	p.Resize(ctx, command.Terminal)
 	return p, nil
 }
 
@@ -165,7 +169,13 @@ func (p *execProcess) waitForStart(ctx context.Context) error {
 
 func (p *execProcess) Write(data []byte) (int, error) { return p.attached.Conn.Write(data) }
 
-func (p *execProcess) CloseWrite() error { return p.attached.CloseWrite() }
+func (p *execProcess) CloseWrite() error {
+	if p.hasTerminal {
+		// A terminal's input has no end. The engine would end the output instead, and leave the process running.
+		return nil
+	}
+	return p.attached.CloseWrite()
+}
 
 func (p *execProcess) Resize(ctx context.Context, size *workerpb.TerminalSize) {
 	if p.hasTerminal {
@@ -179,7 +189,7 @@ func (p *execProcess) Resize(ctx context.Context, size *workerpb.TerminalSize) {
 func (p *execProcess) CopyOutput(stdout, stderr io.Writer) (err error) {
 	ctx, cancel := context.WithCancel(context.Background())
 	defer cancel()
-	output := &execOutput{source: p.attached.Reader}
+	output := &execOutput{source: p.attached.Reader, runningAt: p.requestedAt}
 	go output.drainAfterExit(ctx, func() bool { return !p.driver.isOfContainer(p.task, p.pid) })
 	if p.hasTerminal {
 		_, err = io.Copy(stdout, output)
@@ -187,8 +197,8 @@ func (p *execProcess) CopyOutput(stdout, stderr io.Writer) (err error) {
 		_, err = stdcopy.StdCopy(stdout, stderr, output)
 	}
 	// An engine that closes the socket with unread input causes this error, after all of its output.
-	if errors.Is(err, unix.ECONNRESET) {
-		return nil
+	if err == nil || errors.Is(err, unix.ECONNRESET) {
+		return output.checkComplete()
 	}
 	return err
 }

@@ -3,6 +3,7 @@ package docker
 import (
 	"bytes"
 	"context"
+	"fmt"
 	"io"
 	"sync"
 	"time"
@@ -11,33 +12,81 @@ import (
 )
 
 const (
-	// execExitPollInterval is well below the 2 s after which the engine discards the undelivered output of an exited process.
+	// engineDrainTimeout is the time after a process's exit at which the engine discards the output that has not entered its buffer.
+	engineDrainTimeout = 2 * time.Second
+	// execExitPollInterval is well below engineDrainTimeout.
 	execExitPollInterval = 200 * time.Millisecond
 	// maxDrainedBytes exceeds the 1.5 MiB that the engine, its runtime and their pipes hold.
 	maxDrainedBytes = 4 << 20
+	// maxLateBytes is half of the engine's buffer, which is full when it discards output, and which it still delivers.
+	maxLateBytes = 500_000
 )
 
 // execOutput is the engine's stream of a process's output. A slow reader blocks the process while it runs. After its exit, the
-// engine would instead discard the rest without an error, so that is read into memory at once.
+// engine would instead discard the rest without an error, so that is read into memory at once. If the agent is too late for that,
+// as after a pause, checkComplete fails.
 type execOutput struct {
-	mutex  sync.Mutex
-	source io.Reader
+	// readMutex guards source and drained, and is held while a read blocks.
+	readMutex sync.Mutex
+	source    io.Reader
+	drained   bytes.Buffer
+
+	mutex sync.Mutex
+	// runningAt is the latest time at which the process is known not to have exited.
+	runningAt time.Time
+	// lateBytes counts the bytes that may have left the engine after engineDrainTimeout.
+	lateBytes int
 }
 
 func (o *execOutput) Read(buffer []byte) (int, error) {
+	o.readMutex.Lock()
+	defer o.readMutex.Unlock()
+	if o.drained.Len() > 0 {
+		return o.drained.Read(buffer)
+	}
+	count, err := o.source.Read(buffer)
+	o.recordArrival(buffer[:count])
+	return count, err
+}
+
+func (o *execOutput) recordArrival(data []byte) {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
-	return o.source.Read(buffer)
+	if time.Since(o.runningAt) >= engineDrainTimeout {
+		o.lateBytes += len(data)
+	}
+}
+
+func (o *execOutput) recordRunning(runningAt time.Time) {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	// The agent may have been paused since the observation, which then says nothing about the bytes that have followed it.
+	if time.Since(runningAt) < engineDrainTimeout {
+		o.runningAt, o.lateBytes = runningAt, 0
+	}
 }
 
 // drainAfterExit returns once it has read the rest of the output, or ctx has ended before the exit.
 func (o *execOutput) drainAfterExit(ctx context.Context, hasExited func() bool) {
-	if wait.Until(ctx, execExitPollInterval, hasExited) != nil {
-		return
+	for checkedAt := time.Now(); !hasExited(); checkedAt = time.Now() {
+		o.recordRunning(checkedAt)
+		if wait.Sleep(ctx, execExitPollInterval) != nil {
+			return
+		}
 	}
+	o.readMutex.Lock()
+	defer o.readMutex.Unlock()
+	// The source stays at its end after an error. If the engine has failed, so does the request for the exit code.
+	_, _ = io.CopyN(&o.drained, io.TeeReader(o.source, writerFunc(o.recordArrival)), maxDrainedBytes)
+}
+
+// checkComplete follows the end of the output, and fails if the engine may have discarded some of it.
+func (o *execOutput) checkComplete() error {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
-	// The source stays at its end after an error. If the engine has failed, so does the request for the exit code.
-	rest, _ := io.ReadAll(io.LimitReader(o.source, maxDrainedBytes))
-	o.source = io.MultiReader(bytes.NewReader(rest), o.source)
+	if o.lateBytes > maxLateBytes {
+		return fmt.Errorf("the command has run, but the end of its output may be missing: %d bytes were still unread %s after its exit, "+
+			"when the engine discards the rest", o.lateBytes, engineDrainTimeout)
+	}
+	return nil
 }

@@ -1,20 +1,23 @@
 package docker
 
 import (
+	"bufio"
 	"io"
+	"net"
 	"strings"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/moby/moby/client"
 	"github.com/stretchr/testify/require"
 )
 
 func TestExecOutputIsDrainedOnlyAfterTheExit(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		source := strings.NewReader("first, and the rest")
-		output := &execOutput{source: source}
+		output := &execOutput{source: source, runningAt: time.Now()}
 		var hasExited atomic.Bool
 		go output.drainAfterExit(t.Context(), hasExited.Load)
 		first := make([]byte, 5)
@@ -31,4 +34,65 @@ func TestExecOutputIsDrainedOnlyAfterTheExit(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, "first, and the rest", string(first)+string(rest))
 	})
+}
+
+func TestExecOutputThatTheEngineMayHaveTruncatedIsAnError(t *testing.T) {
+	const engineBufferBytes = 1_000_000
+	for _, test := range []struct {
+		name        string
+		pause       time.Duration
+		unreadBytes int
+		isComplete  bool
+	}{
+		{"full buffer within the timeout", engineDrainTimeout - time.Millisecond, engineBufferBytes, true},
+		{"full buffer after the timeout", engineDrainTimeout, engineBufferBytes, false},
+		{"short output after the timeout", time.Minute, 100_000, true},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			// No process is in procDirectory, so this one has exited.
+			process := &execProcess{
+				driver: &Driver{config: Config{procDirectory: t.TempDir()}}, task: &task{}, hasTerminal: true, requestedAt: time.Now(),
+				attached: client.HijackedResponse{Reader: bufio.NewReader(strings.NewReader(strings.Repeat("x", test.unreadBytes)))},
+			}
+			time.Sleep(test.pause)
+			var output strings.Builder
+			err := process.CopyOutput(&output, nil)
+			require.Equal(t, test.unreadBytes, output.Len(), test.name)
+			require.Equal(t, test.isComplete, err == nil, "%s: %v", test.name, err)
+		})
+	}
+}
+
+func TestSlowReaderAndPauseBeforeTheExitLeaveExecOutputComplete(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		output := &execOutput{source: strings.NewReader(strings.Repeat("x", 4*maxLateBytes)), runningAt: time.Now()}
+		time.Sleep(time.Minute)
+		_, err := io.CopyN(io.Discard, output, 2*maxLateBytes)
+		require.NoError(t, err)
+		exitAt := time.Now().Add(time.Minute)
+		output.drainAfterExit(t.Context(), func() bool { return time.Now().After(exitAt) })
+		time.Sleep(time.Minute)
+		_, err = io.CopyN(io.Discard, output, 2*maxLateBytes)
+		require.NoError(t, err)
+		require.NoError(t, output.checkComplete())
+	})
+}
+
+type halfClosableConnection struct {
+	net.Conn
+	isInputClosed bool
+}
+
+func (c *halfClosableConnection) CloseWrite() error {
+	c.isInputClosed = true
+	return nil
+}
+
+func TestEndOfInputReachesTheEngineOnlyWithoutATerminal(t *testing.T) {
+	for _, hasTerminal := range []bool{false, true} {
+		connection := &halfClosableConnection{}
+		process := &execProcess{hasTerminal: hasTerminal, attached: client.HijackedResponse{Conn: connection}}
+		require.NoError(t, process.CloseWrite())
+		require.Equal(t, !hasTerminal, connection.isInputClosed, "hasTerminal is %t", hasTerminal)
+	}
 }

@@ -31,7 +31,7 @@ func newTaskCopyCommand(a *app.App) *cobra.Command {
 			if len(skippedNames) < maxListedSkips {
 				skippedNames = append(skippedNames, name)
 			}
-			output.PrintLine(a.Stderr, "Warning: skipped %q, which is a link or a special file", name)
+			output.PrintLine(a.Stderr, "Warning: skipped %q, which is a symbolic link or a special file", name)
 		}
 		sourceTask, sourcePath := splitCopyArgument(arguments[0])
 		targetTask, targetPath := splitCopyArgument(arguments[1])
