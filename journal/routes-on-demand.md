@@ -32,6 +32,9 @@ the common case keeps the promises of a full mesh.
 setting, `/routes` shrinks to one leaf, so a new worker learns the layout from the selection that it makes anyway. Smaller fleets keep their bytes and hashes. An administrator can change early,
 which is also how tests get the layout on three machines. Routes in all endpoints at every size would have needed no switch, but would cost every fleet the 77 bytes.
 
+**A scan spreads the change over blocks.** It was one block at first ([NET-61](bugs/net-61-change-of-layout-in-one-block.md)). With a budget of 2,048 routes and endpoints,
+the longest block at 100,000 workers fell from 5.8 s to 30 ms, and the total rose to 7.9 s. Each figure is of one run on a busy machine.
+
 **The threshold is 4,096, not 2,048.** At 2,000 workers the new layout was worse in all but the changes of routes: 1,431 peers instead of 1,999, a larger first fetch, and 72 instead of 25 ms for a busy poll. At 4,096 the first
 fetch has 241 instead of 378 KB, and the change takes 0.2 s.
 

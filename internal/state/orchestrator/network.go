@@ -20,11 +20,11 @@ func (o *Orchestrator) UpdateNetwork(update *api.UpdateNetwork) error {
 	default:
 		return fmt.Errorf("tunnel kind %d is unknown", int32(update.Tunnel))
 	}
-	if update.EnableRoutesOnDemand && !next.HasRoutesOnDemand {
+	leavesFullMesh := update.EnableRoutesOnDemand && !o.store.HasChosenRoutesOnDemand()
+	if leavesFullMesh {
 		if err := o.checkAgentsReadRoutesOnDemand(); err != nil {
 			return err
 		}
-		next.HasRoutesOnDemand = true
 	}
 	if update.AddressRange != nil && !update.AddressRange.EqualVT(next.AddressRange) {
 		if err := spec.ValidateAddressRange(update.AddressRange); err != nil {
@@ -52,6 +52,9 @@ func (o *Orchestrator) UpdateNetwork(update *api.UpdateNetwork) error {
 		}
 	}
 	o.store.SetNetwork(next)
+	if leavesFullMesh {
+		o.store.BeginRouteScan()
+	}
 	o.store.ReleasePreviousRange()
 	return nil
 }
@@ -67,14 +70,12 @@ func (o *Orchestrator) checkAgentsReadRoutesOnDemand() error {
 	return nil
 }
 
-// leaveOutgrownFullMesh changes a large fleet to routes on demand. That rewrites every endpoint, once in a cluster's life.
+// leaveOutgrownFullMesh begins the change of a large fleet to routes on demand.
 func (o *Orchestrator) leaveOutgrownFullMesh() {
 	if !o.store.HasOutgrownFullMesh() {
 		return
 	}
-	next := o.store.Network.CloneVT()
-	next.HasRoutesOnDemand = true
-	o.store.SetNetwork(next)
+	o.store.BeginRouteScan()
 	o.effects.emitEvent("network.routes-on-demand", "", stable.Sprintf("the cluster has more than %d container workers", store.MaxFullMeshWorkers))
 }
 

@@ -127,6 +127,7 @@ func (o *Orchestrator) endBlock(jobs *parallel.Group, hasher io.Writer, availabl
 // reconcileFleet runs the steps at the end of a block that a pause suspends.
 func (o *Orchestrator) reconcileFleet() {
 	o.advanceClaims()
+	o.store.AdvanceRouteScan()
 	o.workers.advancePeerScan(nil)
 	o.workers.reconcileChangedWorkers()
 	o.workers.evictWorkers()
@@ -146,7 +147,8 @@ func (o *Orchestrator) HasWork() bool {
 	}
 	_, timerDue := o.store.Queues.FindDueTimer(o.store.ClockMs)
 	return o.store.Queues.Backlog.Len() > 0 || len(o.store.WorkerSets.Unreconciled) > 0 || o.workers.findEvictableWorker() != nil || timerDue ||
-		o.store.Volumes.Scan.IsPending() || o.store.PeerScan != nil || o.volumes.hasWork() || o.hasCompleteClaim() || o.store.HasDueJob()
+		o.store.Volumes.Scan.IsPending() || o.store.PeerScan != nil || o.volumes.hasWork() || o.hasCompleteClaim() || o.store.HasDueJob() ||
+		o.store.HasRouteScan()
 }
 
 // PrepareRestore adapts the state of a backup to a new cluster. It skips the task IDs that the old cluster may have

@@ -141,6 +141,14 @@ func BenchmarkRoutes(b *testing.B) {
 			startedAt := getThreadTime()
 			s.setWorkerCondition(0, &statepb.WorkerCondition{Tunnel: makeCurrentTunnel(0)})
 			s.requireNoError(s.enableRoutesOnDemand())
+			blockCount, longestBlock := 2, time.Duration(0)
+			for ; s.fleet.store.HasRouteScan(); blockCount++ {
+				blockStartedAt := getThreadTime()
+				s.runBlock(nil)
+				longestBlock = max(longestBlock, getThreadTime()-blockStartedAt)
+			}
+			b.ReportMetric(float64(blockCount), "change-of-layout-blocks")
+			b.ReportMetric(longestBlock.Seconds()*1000, "change-of-layout-longest-block-cpu-ms")
 			b.ReportMetric((getThreadTime()-startedAt).Seconds()*1000, "change-of-layout-cpu-ms")
 			measureLayout("demand", 2)
 		})

@@ -107,6 +107,39 @@ func TestLargeFleetKeepsItsFullMeshWhileAnAgentIsOutdated(t *testing.T) {
 			s.require(!s.fleet.store.HasRoutesOnDemand(), "an outdated agent has lost its routes")
 			s.setWorkerCondition(7, &statepb.WorkerCondition{Tunnel: makeCurrentTunnel(7)})
 		}
-		s.require(s.fleet.store.HasRoutesOnDemand() && s.hasEvent("network.routes-on-demand"), "the fleet has a full mesh")
+		s.require(s.hasEvent("network.routes-on-demand"), "the change has not begun")
+		s.runBlock(nil)
+		s.runBlock(nil)
+		s.require(s.fleet.store.HasRoutesOnDemand(), "the fleet has a full mesh")
 	}
+}
+
+func TestChangeToRoutesOnDemandSpansBlocksAndKeepsTheFullMeshUntilItsEnd(t *testing.T) {
+	const workerCount, replicaCount = 12, 3600
+	s := newContainerSimulation(t, workerCount)
+	s.checked = false
+	for number := range workerCount {
+		s.setWorkerCondition(number, &statepb.WorkerCondition{Tunnel: makeCurrentTunnel(number)})
+	}
+	s.runBlock(func(o *Orchestrator) { s.submitDeploy(o, makeNetworkedSpec("web", "nginx", replicaCount, 8080)) })
+	for blockCount := 0; s.countTasks() < replicaCount; blockCount++ {
+		s.require(blockCount < 100, "%d tasks after %d blocks", s.countTasks(), blockCount)
+		s.runBlock(nil)
+	}
+	s.checked = true
+	s.requireNoError(s.enableRoutesOnDemand())
+	s.require(s.findRouteOnDemand(0) != nil && s.findRouteOnDemand(workerCount-1) == nil, "the first block has not scanned a part of the workers")
+	s.require(len(s.readRoutes().Routes) == workerCount, "the full mesh has the routes %v", s.readRoutes().Routes)
+
+	// One worker is behind the scan, and the other one ahead of it.
+	s.runBlock(func(o *Orchestrator) {
+		s.require(o.HasWork(), "the scan causes no block")
+		for _, index := range []uint32{0, workerCount - 1} {
+			o.SetWorkerCondition(&statepb.WorkerCondition{WorkerKey: o.store.Workers.Get(index).Spec.Key, Address: "moved.test"})
+		}
+		s.requireNoError(o.UpdateNetwork(&api.UpdateNetwork{EnableRoutesOnDemand: true}))
+	})
+	s.require(s.fleet.store.HasRoutesOnDemand() && !s.fleet.store.HasRouteScan(), "the scan has not ended in its second block")
+	s.require(s.findRouteOnDemand(0).Address == "moved.test" && s.findRouteOnDemand(workerCount-1).Address == "moved.test", "a route is outdated")
+	s.requireRoutesInEndpoints(replicaCount)
 }

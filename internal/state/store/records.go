@@ -17,7 +17,7 @@ func (st *Store) MakeFleetRecord() *statepb.FleetRecord {
 		QueueSequence: st.Queues.Sequence, EvictionCredit: st.EvictionCredit, BusyBlocks: st.Level1BusyBlocks,
 		BusyUntilClockMs: st.BusyUntilClockMs, RemovedServiceVersion: st.RemovedServiceVersion, RemovalCount: st.Trees.Removals.count,
 		RecoveryStartClockMs: st.Recovery.StartClockMs, RecoveryEndClockMs: st.Recovery.EndClockMs, RecoveryGraceMs: st.Recovery.GraceMs,
-		HasWideIndexes: st.Trees.isWide, SubnetOffset: st.subnetOffset, Network: st.Network, PeerScan: st.PeerScan,
+		HasWideIndexes: st.Trees.isWide, SubnetOffset: st.subnetOffset, Network: st.Network, PeerScan: st.PeerScan, RouteScanCursor: st.routeScanCursor,
 		VolumeLocationCount: uint64(st.Volumes.locations.Len()), VolumeClaimCount: uint64(st.CountClaims()),
 		WaiterScanCursor: st.Volumes.Scan.Cursor, IsWaiterScanRequested: st.Volumes.Scan.IsRequested,
 		Volumes: st.Catalog.makeFleetRecord(), Preemption: st.Priorities.Record, Pause: st.Pause, RestoredAtMs: st.Jobs.RestoredAtMs,
@@ -31,6 +31,9 @@ func (st *Store) LoadFleetRecord(record *statepb.FleetRecord) {
 	st.Level1BusyBlocks, st.BusyUntilClockMs, st.RemovedServiceVersion = record.GetBusyBlocks(), record.GetBusyUntilClockMs(), record.GetRemovedServiceVersion()
 	st.Trees.Removals.count, st.subnetOffset = record.GetRemovalCount(), record.GetSubnetOffset()
 	st.PeerScan, st.Pause = record.GetPeerScan(), record.GetPause()
+	if st.routeScanCursor = nil; record != nil && record.RouteScanCursor != nil {
+		st.routeScanCursor = new(record.GetRouteScanCursor())
+	}
 	st.Jobs.RestoredAtMs = record.GetRestoredAtMs()
 	st.Trees.isWide = record.GetHasWideIndexes()
 	st.Priorities.Record = record.GetPreemption()

@@ -33,14 +33,14 @@ func (w *WorkerStatus) HasOutdatedAgent() bool {
 // findRouteProblem returns why w has no route that the agent with condition can use, or nil.
 func (st *Store) findRouteProblem(w *Worker, condition *statepb.WorkerCondition) *api.WorkerProblem {
 	tunnel := condition.GetTunnel()
-	if (w.HasIndexMAC || st.HasRoutesOnDemand()) && isOfOutdatedAgent(tunnel) {
+	if (w.HasIndexMAC || st.HasChosenRoutesOnDemand()) && isOfOutdatedAgent(tunnel) {
 		return outdatedAgentProblem
 	}
 	if st.HasNetworkShares && isOfOutdatedAgent(tunnel) {
 		return unisolatedGuestsProblem
 	}
 	// In a full mesh, the agent finds the other worker among its peers.
-	if owner, found := st.WorkerSets.byTunnelKey.Get(string(tunnel.GetPublicKey())); found && owner != w.Index && st.HasRoutesOnDemand() {
+	if owner, found := st.WorkerSets.byTunnelKey.Get(string(tunnel.GetPublicKey())); found && owner != w.Index && st.HasChosenRoutesOnDemand() {
 		return copiedTunnelKeyProblem
 	}
 	return nil

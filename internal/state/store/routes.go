@@ -15,26 +15,23 @@ func (st *Store) SetNetwork(settings *api.NetworkSettings) {
 	if st.Network.EqualVT(settings) {
 		return
 	}
-	hadRoutesOnDemand := st.HasRoutesOnDemand()
-	if st.Network = settings; hadRoutesOnDemand {
-		st.publishSettings()
-		return
-	}
-	st.publishAllRoutes()
-	if st.HasRoutesOnDemand() {
-		for w := range st.ListContainerWorkers() {
-			st.republishEndpoints(w)
-		}
-	}
+	st.Network = settings
+	st.publishRoutesScope()
 }
 
 // publishAllRoutes publishes the route of each container worker, except in its endpoints.
 func (st *Store) publishAllRoutes() {
-	if st.HasRoutesOnDemand() {
-		st.publishSettings()
-		for w := range st.ListContainerWorkers() {
+	st.publishRoutesScope()
+	for w := range st.ListContainerWorkers() {
+		if st.hasRouteOnDemand(w.Index) {
 			st.writeWorkerRoute(w.Spec.GetKey(), w.Index, encodeRouteOnDemand(w.Index, &w.WorkerStatus, false))
 		}
+	}
+}
+
+func (st *Store) publishRoutesScope() {
+	if st.HasRoutesOnDemand() {
+		st.publishSettings()
 		return
 	}
 	nextGroup := uint32(0)
@@ -58,11 +55,13 @@ func (st *Store) publishRoute(w *Worker, previous *WorkerStatus) {
 			st.publishSettings()
 		}
 	}
-	switch {
-	case st.isLoading():
-	case st.HasRoutesOnDemand():
+	if st.isLoading() {
+		return
+	}
+	if st.hasRouteOnDemand(w.Index) {
 		st.publishRouteOnDemand(w, previous)
-	default:
+	}
+	if !st.HasRoutesOnDemand() {
 		st.publishRouteGroup(w.Index / routesPerLeaf)
 	}
 }

@@ -22,7 +22,7 @@ func (st *Store) HasRoutesOnDemand() bool { return st.Network.GetHasRoutesOnDema
 
 // HasOutgrownFullMesh reports whether the fleet needs routes on demand, and all of its agents can read them.
 func (st *Store) HasOutgrownFullMesh() bool {
-	return !st.HasRoutesOnDemand() && !st.IsBelowLevel5() && st.WorkerSets.outdatedAgentCount == 0 &&
+	return !st.HasChosenRoutesOnDemand() && !st.IsBelowLevel5() && st.WorkerSets.outdatedAgentCount == 0 &&
 		st.Network.GetTunnel() != api.TunnelKind_TUNNEL_KIND_UNSPECIFIED && st.WorkerSets.CountContainerWorkers() > MaxFullMeshWorkers
 }
 
@@ -44,7 +44,7 @@ func encodeRouteOnDemand(workerIndex uint32, w *WorkerStatus, isDown bool) []byt
 
 // encodeEndpointRoute returns workerpb.DirectoryEndpoint.Route for t.
 func (st *Store) encodeEndpointRoute(t *Task) []byte {
-	if t.Address == 0 || !st.HasRoutesOnDemand() {
+	if t.Address == 0 || !st.hasRouteOnDemand(GetWorkerIndex(t.ID)) {
 		return nil
 	}
 	w := st.GetWorkerOf(t.ID)

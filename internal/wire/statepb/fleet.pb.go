@@ -50,6 +50,8 @@ type FleetRecord struct {
 	SubnetOffset uint32 `protobuf:"varint,30,opt,name=subnet_offset,json=subnetOffset,proto3" json:"subnet_offset,omitempty"`
 	// Set while a scan is unfinished. From feature level 5.
 	PeerScan *PeerScanRecord `protobuf:"bytes,170,opt,name=peer_scan,json=peerScan,proto3" json:"peer_scan,omitempty"`
+	// Set during the change to routes on demand: the index of the first worker that has no such route yet. From feature level 5.
+	RouteScanCursor *uint32 `protobuf:"varint,171,opt,name=route_scan_cursor,json=routeScanCursor,proto3,oneof" json:"route_scan_cursor,omitempty"`
 	// Whether a worker has ever had an index of 65,536 or more. From feature level 5.
 	HasWideIndexes bool `protobuf:"varint,31,opt,name=has_wide_indexes,json=hasWideIndexes,proto3" json:"has_wide_indexes,omitempty"`
 	// The number of VolumeLocationRecords.
@@ -207,6 +209,13 @@ func (x *FleetRecord) GetPeerScan() *PeerScanRecord {
 		return x.PeerScan
 	}
 	return nil
+}
+
+func (x *FleetRecord) GetRouteScanCursor() uint32 {
+	if x != nil && x.RouteScanCursor != nil {
+		return *x.RouteScanCursor
+	}
+	return 0
 }
 
 func (x *FleetRecord) GetHasWideIndexes() bool {
@@ -2810,7 +2819,7 @@ var File_internal_wire_statepb_fleet_proto protoreflect.FileDescriptor
 const file_internal_wire_statepb_fleet_proto_rawDesc = "" +
 	"\n" +
 	"!internal/wire/statepb/fleet.proto\x12\n" +
-	"quorate.v1\x1a\rapi/job.proto\x1a\x11api/network.proto\x1a\x0fapi/query.proto\x1a\x0eapi/spec.proto\x1a\x10api/volume.proto\x1a\"internal/wire/statepb/volume.proto\"\x83\t\n" +
+	"quorate.v1\x1a\rapi/job.proto\x1a\x11api/network.proto\x1a\x0fapi/query.proto\x1a\x0eapi/spec.proto\x1a\x10api/volume.proto\x1a\"internal/wire/statepb/volume.proto\"\xcb\t\n" +
 	"\vFleetRecord\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12\x19\n" +
 	"\bclock_ms\x18\x02 \x01(\x03R\aclockMs\x12#\n" +
@@ -2827,7 +2836,8 @@ const file_internal_wire_statepb_fleet_proto_rawDesc = "" +
 	"\x11recovery_grace_ms\x18\x16 \x01(\x03R\x0frecoveryGraceMs\x12#\n" +
 	"\rremoval_count\x18\x17 \x01(\x04R\fremovalCount\x12#\n" +
 	"\rsubnet_offset\x18\x1e \x01(\rR\fsubnetOffset\x128\n" +
-	"\tpeer_scan\x18\xaa\x01 \x01(\v2\x1a.quorate.v1.PeerScanRecordR\bpeerScan\x12(\n" +
+	"\tpeer_scan\x18\xaa\x01 \x01(\v2\x1a.quorate.v1.PeerScanRecordR\bpeerScan\x120\n" +
+	"\x11route_scan_cursor\x18\xab\x01 \x01(\rH\x00R\x0frouteScanCursor\x88\x01\x01\x12(\n" +
 	"\x10has_wide_indexes\x18\x1f \x01(\bR\x0ehasWideIndexes\x122\n" +
 	"\x15volume_location_count\x182 \x01(\x04R\x13volumeLocationCount\x125\n" +
 	"\anetwork\x18< \x01(\v2\x1b.quorate.v1.NetworkSettingsR\anetwork\x12,\n" +
@@ -2839,7 +2849,8 @@ const file_internal_wire_statepb_fleet_proto_rawDesc = "" +
 	"preemption\x18\x8c\x01 \x01(\v2\x1c.quorate.v1.PreemptionRecordR\n" +
 	"preemption\x125\n" +
 	"\x05pause\x18\xe0\x03 \x01(\v2\x1e.quorate.v1.OrchestrationPauseR\x05pause\x12%\n" +
-	"\x0erestored_at_ms\x18\xd2\x01 \x01(\x03R\frestoredAtMs\"\xe6\x01\n" +
+	"\x0erestored_at_ms\x18\xd2\x01 \x01(\x03R\frestoredAtMsB\x14\n" +
+	"\x12_route_scan_cursor\"\xe6\x01\n" +
 	"\x10PreemptionRecord\x12%\n" +
 	"\x0eservice_cursor\x18\x01 \x01(\x04R\rserviceCursor\x12\x12\n" +
 	"\x04pass\x18\x02 \x01(\rR\x04pass\x12\x16\n" +
@@ -3209,6 +3220,7 @@ func file_internal_wire_statepb_fleet_proto_init() {
 		return
 	}
 	file_internal_wire_statepb_volume_proto_init()
+	file_internal_wire_statepb_fleet_proto_msgTypes[0].OneofWrappers = []any{}
 	file_internal_wire_statepb_fleet_proto_msgTypes[15].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -51,6 +51,10 @@ func (m *FleetRecord) CloneVT() *FleetRecord {
 	r.Preemption = m.Preemption.CloneVT()
 	r.Pause = m.Pause.CloneVT()
 	r.RestoredAtMs = m.RestoredAtMs
+	if rhs := m.RouteScanCursor; rhs != nil {
+		tmpVal := *rhs
+		r.RouteScanCursor = &tmpVal
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -811,6 +815,9 @@ func (this *FleetRecord) EqualVT(that *FleetRecord) bool {
 		return false
 	}
 	if !this.PeerScan.EqualVT(that.PeerScan) {
+		return false
+	}
+	if p, q := this.RouteScanCursor, that.RouteScanCursor; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
 		return false
 	}
 	if this.RestoredAtMs != that.RestoredAtMs {
@@ -1978,6 +1985,13 @@ func (m *FleetRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0xd
 		i--
 		dAtA[i] = 0x90
+	}
+	if m.RouteScanCursor != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.RouteScanCursor))
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0xd8
 	}
 	if m.PeerScan != nil {
 		size, err := m.PeerScan.MarshalToSizedBufferVT(dAtA[:i])
@@ -4564,6 +4578,9 @@ func (m *FleetRecord) SizeVT() (n int) {
 		l = m.PeerScan.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.RouteScanCursor != nil {
+		n += 2 + protohelpers.SizeOfVarint(uint64(*m.RouteScanCursor))
+	}
 	if m.RestoredAtMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.RestoredAtMs))
 	}
@@ -6020,6 +6037,26 @@ func (m *FleetRecord) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 171:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RouteScanCursor", wireType)
+			}
+			var v uint32
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.RouteScanCursor = &v
 		case 210:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field RestoredAtMs", wireType)
