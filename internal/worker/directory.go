@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
-	"slices"
 	"time"
 
 	"github.com/quorate/quorate/certificate"
@@ -27,8 +26,6 @@ type directoryPoller struct {
 	mirror       *discovery.Mirror
 	files        *directoryFiles
 	managerIndex int
-	// polledAt is the time of the last periodic poll.
-	polledAt time.Time
 }
 
 // startDirectoryPoller gives the stored view to the consumer, if there is one, and keeps it current until ctx ends.
@@ -80,33 +77,9 @@ func (p *directoryPoller) run(ctx context.Context) {
 			for range len(p.directoryResponses) {
 				p.acceptUpdate(<-p.directoryResponses)
 			}
-			if time.Since(p.polledAt) >= getPollBackoff(p.listReplyDelays()) {
-				p.polledAt = time.Now()
-				p.sendRequest()
-			}
+			p.sendRequest()
 		}
 	}
-}
-
-// listReplyDelays returns the delay of each manager's last heartbeat reply, or 0 if there is none.
-func (p *directoryPoller) listReplyDelays() (delays [certificate.ManagerCount]time.Duration) {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	for index, s := range p.streams {
-		if s != nil {
-			delays[index] = s.replyDelay
-		}
-	}
-	return delays
-}
-
-// getPollBackoff returns the least time between two periodic polls. It is 0 unless three managers' replies are late, which
-// shows that the worker's own processors or link are overloaded. Polls are the only work that a worker can omit: their
-// changes coalesce, whereas a late heartbeat ends its lease, and gets its tasks evicted.
-func getPollBackoff(replyDelays [certificate.ManagerCount]time.Duration) time.Duration {
-	slices.Sort(replyDelays[:])
-	delay := replyDelays[certificate.ManagerCount-certificate.Quorum]
-	return min(pollBackoffFactor*max(0, delay-maxPromptReplyDelay), maxPollBackoff)
 }
 
 // getAuthority returns the manager set and the mark, and whether the worker holds a lease of that set.

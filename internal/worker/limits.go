@@ -45,11 +45,6 @@ const (
 	// directoryPollInterval is the time between directory requests. Two intervals and a round trip must fit into the
 	// default stop delay.
 	directoryPollInterval = 500 * time.Millisecond
-	// With a round trip of maxPromptReplyDelay, two intervals no longer fit. While heartbeat replies take longer, polls are
-	// pollBackoffFactor times the excess apart, up to maxPollBackoff.
-	maxPromptReplyDelay = 800 * time.Millisecond
-	pollBackoffFactor   = 8
-	maxPollBackoff      = 8 * time.Second
 	// trustRetryInterval is the time between attempts to store a trust chain that the disk has refused.
 	trustRetryInterval = time.Second
 	// markDelay coalesces the writes of the mark.
