@@ -13,7 +13,7 @@ That run's history cannot tell which of the two delays it had. Two runs on one m
 delay above 0.3 s between the check and the start.
 
 **Fix.** Every driver calls `Task.MayStart` after its last wait, which asks the guard again. After a refusal nothing has run, and the agent admits the task again if it is still assigned. The lab
-judges the time of that call, with the same limit, and no longer excuses it after a pause.
+names the time since that call in a violation, and no longer excuses a late call after a pause.
 
 **Test.** `TestDelayedStartIsAuthorizedAgain`, `TestUnauthorizedStartRunsNothingAndCanBeRepeated` and `TestGateIsReleasedOnlyAfterTheEngineHasConfirmedTheStart`.
 

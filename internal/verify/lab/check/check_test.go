@@ -57,8 +57,8 @@ func TestEachRuleFailsOnACorruptedHistory(t *testing.T) {
 			f.addWorkerEvent(400, history.WorkerEvent{Started: 9})
 		}},
 		{"task started twice", RuleRepeatedStart, func(f *fixture) { f.addWorkerEvent(400, history.WorkerEvent{Started: 1}) }},
-		{"late check before a slow start", RuleLateStart, func(f *fixture) {
-			f.addWorkerEvent(12000, history.WorkerEvent{Started: 3, AuthorizationAge: 3_000_000})
+		{"slow start after a check in time", RuleLateStart, func(f *fixture) {
+			f.addWorkerEvent(12000, history.WorkerEvent{Started: 3, AuthorizationAge: 10_000_000})
 		}},
 		{"replayed assignment update after the lease", RuleLateStart, func(f *fixture) { f.addWorkerEvent(9000, history.WorkerEvent{Started: 3}) }},
 		{"task does not run", RuleRunningTasks, func(f *fixture) { f.addWorkerEvent(400, history.WorkerEvent{Exited: 1}) }},

@@ -213,11 +213,13 @@ func (c *checker) checkStart(started *task, at, authorizationAge clock.Time) {
 	if started.removed == nil {
 		return
 	}
-	// No process can make its last check and the start atomic, so the time of that check counts. Without one, a pause
-	// can separate the agent's own check from the start by any time.
-	delay := (at - authorizationAge).Sub(started.removed.committedAt)
-	if delay > streampb.LeaseDuration+lateStartAllowance && (authorizationAge > 0 || !c.timeline.wasAffected(endpoint, at, trace.ActionPause)) {
-		c.addViolation(RuleLateStart, "worker %s started task %d %v after its removal", endpoint.Worker, started.ID, delay)
+	// A pause can separate the driver's last check from the start by any time.
+	delay := at.Sub(started.removed.committedAt)
+	const limit = streampb.LeaseDuration + lateStartAllowance
+	isCheckLate := authorizationAge > 0 && delay-authorizationAge.Sub(0) > limit
+	if isCheckLate || delay > limit && !c.timeline.wasAffected(endpoint, at, trace.ActionPause) {
+		c.addViolation(RuleLateStart, "worker %s started task %d %v after its removal, and %v after the driver's last check",
+			endpoint.Worker, started.ID, delay, authorizationAge.Sub(0))
 	}
 }
 
