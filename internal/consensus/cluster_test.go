@@ -45,6 +45,9 @@ type member struct {
 	// isDown stops the manager, and isDiskStalled its syncs.
 	isDown, isDiskStalled bool
 	isProbing             [certificate.ManagerCount]bool
+	// backgroundBytes is Config.BackgroundExecutionBytes, and execution waits for finishExecution.
+	backgroundBytes int
+	execution       *consensus.BackgroundExecution
 }
 
 // cluster is four cores on a network with a fixed latency, with journals in memory.
@@ -92,7 +95,7 @@ func (c *cluster) restartMember(index int) {
 	restarted.policy = leadership.New(index, leadership.DefaultMaxTimeout)
 	restarted.Core = consensus.New(consensus.Config{
 		Signer: *restarted.signer, Application: restarted.application, Policy: restarted.policy,
-		Statistics: &consensus.Statistics{}, Root: root,
+		Statistics: &consensus.Statistics{}, Root: root, BackgroundExecutionBytes: restarted.backgroundBytes,
 	})
 	restarted.journal, restarted.isDown, restarted.isDiskStalled = restarted.journal[:restarted.syncedCount], false, false
 	restarted.unsignedBlocks = nil
@@ -172,6 +175,10 @@ func (c *cluster) stepMember(index int) {
 		}
 		if hasMore = output.WakeAt.Equal(c.GetTime()); output.Failure != nil {
 			c.t.Fatalf("manager %d: %v", index, output.Failure)
+		}
+		if output.Execution != nil {
+			require.Nil(c.t, stepped.execution, "manager %d has begun a second execution", index)
+			stepped.execution = output.Execution
 		}
 		if len(output.Commits) > 0 {
 			stepped.application.Commit(output.Commits)

@@ -45,6 +45,9 @@ type Output struct {
 	Signed *peerpb.SigningRecord
 	// Messages are sent at once.
 	Messages []Envelope
+	// Execution, unless nil, is run in the background. The caller then calls ConfirmExecuted. Until then, the Core calls
+	// neither Execute, BuildPayload nor ForwardWork of the Application.
+	Execution *BackgroundExecution
 	// Commits are final blocks, oldest first.
 	Commits []OpaqueCommitted
 	// RejoinNonces are the nonces in the headers of Commits.

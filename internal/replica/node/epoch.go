@@ -79,7 +79,7 @@ func (n *Node) startCore(managers *certificate.Managers, root consensus.Root) {
 	}
 	n.core, n.isEpochOver = consensus.New(consensus.Config{
 		Signer: signer, Application: n.config.Application, Policy: n.policy, Statistics: n.config.Statistics, Root: root,
-		ArePayloadsChecked: n.config.ArePayloadsChecked,
+		ArePayloadsChecked: n.config.ArePayloadsChecked, BackgroundExecutionBytes: n.config.Tuning.BackgroundExecutionBytes,
 	}), false
 	if n.journal.pendingSignedCount = 0; !n.recovery.isReplaying {
 		n.restoreSignatures()

@@ -20,6 +20,9 @@ type Tuning struct {
 	SegmentBytes int
 	// JournalBytes is the least growth after which the signing journal starts a new generation.
 	JournalBytes int
+	// BackgroundExecutionBytes is the smallest payload that is executed beside the event loop, or 0 for none. A smaller one
+	// takes less time than the sync of a vote.
+	BackgroundExecutionBytes int
 }
 
 // DefaultTuning is the tuning of production.
@@ -31,6 +34,8 @@ var DefaultTuning = Tuning{
 	ChunkBytes:     1 << 20,
 	SegmentBytes:   8 << 20,
 	JournalBytes:   storage.JournalGenerationBytes,
+
+	BackgroundExecutionBytes: 2 << 10,
 }
 
 // The signing journal and the log.

@@ -93,6 +93,8 @@ type Node struct {
 	policy    *leadership.Policy
 	// core is nil while the manager has no state.
 	core *consensus.Core
+	// executingCore is the core whose block a background job executes, or nil.
+	executingCore *consensus.Core
 	// isEpochOver is set from the commit that ends the core's epoch until the next core exists.
 	isEpochOver bool
 	erasedEpoch uint64
@@ -122,6 +124,8 @@ type peerState struct {
 	pingSentAtUs  int64
 	pingArrivedAt time.Time
 	probe         leadership.Probe
+	// unansweredNonce is that of the peer's last probe until the response, or 0.
+	unansweredNonce uint64
 	// mustResend is set from a connection until resendAt, when the peer gets what it may have missed.
 	mustResend bool
 	// resendAt and startupReplyAt limit what a peer gains by reconnecting, or by claiming to start.
@@ -244,6 +248,10 @@ func (n *Node) stepCore() bool {
 	if n.core == nil || n.failure != nil {
 		return false
 	}
+	// The core of a new epoch waits for the last execution of the old one.
+	if n.executingCore != nil && n.executingCore != n.core {
+		return true
+	}
 	n.core.SetCatchUpSourceCount(n.countCatchUpSources())
 	output := n.core.Step(n.now)
 	if n.stopOnError(output.Failure) {
@@ -257,11 +265,14 @@ func (n *Node) stepCore() bool {
 	for _, evidence := range output.Evidence {
 		n.storeEvidence(evidence)
 	}
+	if output.Execution != nil {
+		n.startExecution(output.Execution)
+	}
 	if len(output.Commits) > 0 {
 		n.applyCommits(output.Commits, output.RejoinNonces)
 	}
 	n.scheduleWake(output.WakeAt)
-	return output.WakeAt.Equal(n.now)
+	return output.WakeAt.Equal(n.now) || n.executingCore != nil
 }
 
 func (n *Node) sendMessage(to consensus.PeerSet, message *peerpb.PeerMessage) {

@@ -14,6 +14,10 @@ import (
 func (n *Node) getPingClock(at time.Time) int64 { return at.Sub(n.openedAt).Microseconds() + 1 }
 
 func (n *Node) sendPings() {
+	// A manager whose execution hangs must become unavailable.
+	if n.executingCore != nil {
+		return
+	}
 	// The other followers compare headers, and the leader marks a peer, only once they have this report.
 	unavailable := n.policy.ListReportedPeers(n.now)
 	if unavailable != n.pingedUnavailable && n.isDue(n.earlyPingAt) {
@@ -95,7 +99,8 @@ func (n *Node) receivePong(arrivedAt time.Time, peer int, nonce uint64) {
 func (n *Node) receivePing(arrivedAt time.Time, peer int, message *peerpb.PeerMessage) {
 	ping, state := message.Ping, &n.peers[peer]
 	if ping.ProbeNonce != 0 {
-		n.sendMessage(consensus.SelectPeer(peer), &peerpb.PeerMessage{Pong: ping.ProbeNonce})
+		state.unansweredNonce = ping.ProbeNonce
+		n.sendPong(peer)
 	}
 	state.pingSentAtUs, state.pingArrivedAt = ping.SentAtUs, arrivedAt
 	n.policy.RecordPing(arrivedAt, peer, ping.Voting)

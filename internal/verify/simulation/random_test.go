@@ -15,13 +15,16 @@ var (
 	firstSeed = flag.Uint64("first-seed", 0, "the first seed of TestRandomSchedules")
 	seedCount = flag.Uint64("seeds", 1000, "the number of seeds of TestRandomSchedules")
 	isTracing = flag.Bool("trace-events", false, "print every simulated event")
+	// The payloads of most schedules are too small for the threshold of production.
+	executesInBackground = flag.Bool("background", false, "execute every block with a payload in the background")
 )
 
 func getOptions() Options {
+	options := Options{ExecutesInBackground: *executesInBackground}
 	if *isTracing {
-		return Options{Trace: os.Stdout}
+		options.Trace = os.Stdout
 	}
-	return Options{}
+	return options
 }
 
 // formatReplayCommand returns the command that traces one seed of the running test, with the limits of this build.
@@ -30,11 +33,18 @@ func formatReplayCommand(t *testing.T, seed uint64) string {
 	if consensus.WindowBlocks != validity.WindowBlocks {
 		tags = " -tags smalllimits"
 	}
-	return fmt.Sprintf("go test%s ./internal/verify/simulation -run %s -first-seed %d -seeds 1 -trace-events", tags, t.Name(), seed)
+	return fmt.Sprintf("go test%s ./internal/verify/simulation -run %s -first-seed %d -seeds 1 -trace-events -background=%t",
+		tags, t.Name(), seed, *executesInBackground)
 }
 
 //test:smalllimits
 func TestRandomSchedules(t *testing.T) { sweepSeeds(t, *seedCount, getOptions()) }
+
+func TestBackgroundExecutionUnderRandomSchedules(t *testing.T) {
+	options := getOptions()
+	options.ExecutesInBackground = true
+	sweepSeeds(t, max(*seedCount/5, 1), options)
+}
 
 func sweepSeeds(t *testing.T, count uint64, options Options) Totals {
 	run := func(seed uint64) (Report, error) { return Run(seed, options) }

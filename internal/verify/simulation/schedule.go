@@ -91,6 +91,7 @@ func (s *schedule) drawEnvironment() {
 		MaxTimeout: drawElement(sim, 400*time.Millisecond, node.DefaultTuning.MaxTimeout), PingInterval: drawElement(sim, 100*time.Millisecond, 250*time.Millisecond),
 		SnapshotWeight: drawElement[uint64](sim, 1<<10, 4<<10, 1<<20), ChunkBytes: 512, SegmentBytes: drawElement(sim, 1, 16<<10),
 		JournalBytes: drawElement(sim, 1, 16<<10), MaxTerm: drawElement(sim, 0, 100*time.Millisecond, 400*time.Millisecond, node.DefaultTuning.MaxTerm),
+		BackgroundExecutionBytes: sim.tuning.BackgroundExecutionBytes,
 	}
 	for _, m := range sim.machines {
 		m.stepCost = drawElement(sim, 50*time.Microsecond, 500*time.Microsecond, 3*time.Millisecond)

@@ -26,6 +26,8 @@ const (
 
 // Options configures Run.
 type Options struct {
+	// ExecutesInBackground makes the managers execute every block with a payload beside their event loops.
+	ExecutesInBackground bool
 	// NewWorkload is optional, and defaults to a ledger. All its randomness must come from random.
 	NewWorkload func(genesis *certificate.Trust, random *rand.Rand) Workload
 	// Trace is optional, and receives a line for each event.

@@ -75,6 +75,9 @@ func newSimulator(seed uint64, options Options) *simulator {
 	if options.MeasuresWork {
 		sim.work = &workChecker{simulator: sim}
 	}
+	if options.ExecutesInBackground {
+		sim.tuning.BackgroundExecutionBytes = 1
+	}
 	sim.OnAdvance = options.SetClock
 	// Every sync of the simulated disk copies the whole file.
 	sim.tuning.JournalBytes = 16 << 10
