@@ -12,7 +12,7 @@ import (
 	"github.com/quorate/quorate/internal/wire/workerpb"
 )
 
-// A part of a Swarm view holds the tasks in one range of a service's slots, or the workers in one range of indexes. A change
+// A part of a Swarm view holds the tasks in one range of a service's slots, a template, or the workers in one range of indexes. A change
 // therefore transfers a bounded amount, whatever the size of the service or the fleet.
 const (
 	slotsPerSwarmPart   = 256
@@ -214,7 +214,6 @@ func (q *Reader) encodeSwarmService(s *store.Service, networks []string, labels 
 	described.GuestNetworks = slices.DeleteFunc(slices.Clone(networks), func(network string) bool { return !spec.IsGuestOf(serviceSpec.GetTask(), network) })
 	described.RolloutState, _ = s.DescribeRollout()
 	var templates []*store.Template
-	var info api.TaskInfo
 	contents, lastRange := []*workerpb.SwarmView{{Services: []*workerpb.SwarmService{described}}}, uint32(0)
 	for slotIndex, slot := range s.Slots.Ascend(0) {
 		for _, taskID := range [...]uint64{slot.PredecessorID, slot.TaskID} {
@@ -239,15 +238,27 @@ func (q *Reader) encodeSwarmService(s *store.Service, networks []string, labels 
 			content, workerIndex := contents[len(contents)-1], store.GetWorkerIndex(taskID)
 			content.Tasks = append(content.Tasks, &workerpb.SwarmTask{
 				Id: taskID, ServiceId: s.ID, TemplateIndex: uint32(templateIndex), Slot: t.GetPublicSlot(), WorkerIndex: workerIndex,
-				Address: t.Address, State: q.store.DescribeTask(t, &info).State,
+				// The builder caches this by the version of s, which changes with t.Lost, and not with the status of the worker.
+				Address: t.Address, State: t.DeriveState(t.Lost),
 			})
 			result.workerIndexes = append(result.workerIndexes, workerIndex)
 		}
 	}
-	for _, content := range contents {
+	for _, content := range slices.Insert(contents, 1, detachSwarmTemplates(described)...) {
 		result.parts = append(result.parts, encodeSwarmPart(content))
 	}
 	return result
+}
+
+// detachSwarmTemplates moves each template of service but the first to a part of its own, which repeats only the service's ID.
+// Each slot can run another revision, so that all templates together can exceed api.MaxMessageBytes.
+func detachSwarmTemplates(service *workerpb.SwarmService) (contents []*workerpb.SwarmView) {
+	for index := 1; index < len(service.Templates); index++ {
+		continuation := &workerpb.SwarmService{Id: service.Id, Templates: service.Templates[index : index+1]}
+		contents = append(contents, &workerpb.SwarmView{Services: []*workerpb.SwarmService{continuation}})
+	}
+	service.Templates = service.Templates[:min(1, len(service.Templates))]
+	return contents
 }
 
 // describeSwarmTemplate returns an empty template if task has none of networks, as during an update that adds one.

@@ -162,21 +162,28 @@ func (st *Store) DescribeTask(t *Task, info *api.TaskInfo) *api.TaskInfo {
 		Image: t.Template.Spec.GetImage(), Revision: t.Revision, Assigned: !t.IsStopping(), Cause: t.Cause, UpdatedAtMs: t.UpdatedAtMs,
 		Runtime: t.Template.Spec.GetRuntime(), GpuIndexes: api.ListGPUIndexes(t.GPUMask),
 	}
-	switch {
-	case w.Down:
-		info.State, info.UpdatedAtMs = api.TaskState_TASK_STATE_LOST, max(t.UpdatedAtMs, w.DownAtMs)
-	case t.IsStopping():
-		info.State = api.TaskState_TASK_STATE_STOPPING
-	case t.Failing:
-		info.State, info.Message = api.TaskState_TASK_STATE_STOPPING, "unhealthy"
-	case t.IsReady():
-		info.State = api.TaskState_TASK_STATE_RUNNING
-	case t.Started:
-		info.State = api.TaskState_TASK_STATE_STARTING
-	default:
-		info.State = api.TaskState_TASK_STATE_ASSIGNED
+	info.State = t.DeriveState(w.Down)
+	if w.Down {
+		info.UpdatedAtMs = max(t.UpdatedAtMs, w.DownAtMs)
+	} else if t.Failing && !t.IsStopping() {
+		info.Message = "unhealthy"
 	}
 	return info
+}
+
+// DeriveState returns the state of t. isLost states whether its worker counts as down.
+func (t *Task) DeriveState(isLost bool) api.TaskState {
+	switch {
+	case isLost:
+		return api.TaskState_TASK_STATE_LOST
+	case t.IsStopping() || t.Failing:
+		return api.TaskState_TASK_STATE_STOPPING
+	case t.IsReady():
+		return api.TaskState_TASK_STATE_RUNNING
+	case t.Started:
+		return api.TaskState_TASK_STATE_STARTING
+	}
+	return api.TaskState_TASK_STATE_ASSIGNED
 }
 
 // TaskLocation identifies a task whose record, and whose worker, may no longer exist.

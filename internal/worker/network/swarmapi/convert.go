@@ -72,6 +72,11 @@ func convertView(view *workerpb.SwarmView) *objects {
 	}
 	sources, services := map[uint64]*workerpb.SwarmService{}, map[uint64]*service{}
 	for _, source := range view.Services {
+		if first := sources[source.Id]; first != nil {
+			// A further entry with the same ID continues the templates.
+			first.Templates = append(first.Templates, source.Templates...)
+			continue
+		}
 		converted := &service{Service: convertService(source)}
 		sources[source.Id], services[source.Id] = source, converted
 		result.services, result.servicesByReference[source.Name] = append(result.services, converted), converted

@@ -128,3 +128,12 @@ func TestDockerClientReadsTheServerProcessAcrossItsRestart(t *testing.T) {
 	require.Equal(t, swarm.NodeStateDown, lo.Must(docker.NodeInspect(t.Context(), tasks[2].NodeID, client.NodeInspectOptions{})).Node.Status.State)
 	require.True(t, lo.Must(docker.NetworkList(t.Context(), client.NetworkListOptions{})).Items[1].Internal)
 }
+
+func TestRepeatedServiceIDContinuesTheTemplates(t *testing.T) {
+	directory := Directory(t.TempDir())
+	storeView(t, directory, `services {id: 7 name: "web" templates {}} services {id: 7 templates {container_labels {key: "revision" value: "2"}}}
+		tasks {id: 1 service_id: 7 template_index: 1}`)
+	handler := NewHandler(directory)
+	require.Equal(t, "7", listIDs(t, sendTestRequest(handler, http.MethodGet, "/services")))
+	require.Contains(t, sendTestRequest(handler, http.MethodGet, `/tasks {"service":["web"]}`).Body.String(), `"revision":"2"`)
+}
