@@ -102,7 +102,7 @@ func (st *Store) publishEndpoint(s *Service, subject, next *Task) {
 	if st.isLoading() {
 		st.addLoadedEndpoint(s, loadedEndpoint{attachments, key, value})
 	} else {
-		st.Block.SearchCost += SlotWriteCost * (s.publication.endpoints.setEndpoint(attachments, key, value) - 1)
+		st.Block.SearchCost += SlotWriteCost * (s.publication.setEndpoint(attachments, key, value) - 1)
 	}
 	s.publication.hasChanged = true
 	if endpoint.Hostname == "" {

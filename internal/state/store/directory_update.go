@@ -56,10 +56,10 @@ func (u *directoryUpdate) addWrite(scope string, write nameWrite) {
 
 // sealEndpoints is serviceEndpoints.Seal, which it leaves to apply unless that may merge sets.
 func (u *directoryUpdate) sealEndpoints(endpoints *serviceEndpoints, height uint64) {
-	if len(*endpoints) == 1 {
-		u.unsealed = append(u.unsealed, *endpoints)
-	} else {
+	if len(*endpoints) != 1 {
 		endpoints.Seal(height)
+	} else if !(*endpoints)[0].endpoints.isSealed() {
+		u.unsealed = append(u.unsealed, *endpoints)
 	}
 }
 

@@ -86,6 +86,10 @@ func (g *endpointGroups) Seal(height uint64) {
 	}
 }
 
+func (g *endpointGroups) isSealed() bool {
+	return !slices.ContainsFunc(g.tries[:], func(trie *directory.Node) bool { return trie != nil && trie.GetHash().IsZero() })
+}
+
 // splitBestGroup returns the first trie that is not empty, and the others by class.
 func (g *endpointGroups) splitBestGroup() (best *directory.Node, others [endpointClassCount]*directory.Node) {
 	others = g.tries

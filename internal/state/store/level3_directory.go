@@ -24,7 +24,8 @@ const maxTasksInWorkerSets = 1 << 20
 func (st *Store) RepublishDirectory() {
 	for index, s := st.Services.Seek(0); s != nil; index, s = st.Services.Seek(index + 1) {
 		if len(s.publication.endpoints) > 0 {
-			st.EditService(index).publication.endpoints = nil
+			p := &st.EditService(index).publication
+			p.endpoints, p.pending = nil, nil
 		}
 	}
 	for _, w := range st.Workers.Ascend(0) {

@@ -8,7 +8,11 @@ import (
 
 // publication is a service's part of the directory.
 type publication struct {
+	// endpoints lacks the writes in pending, which is nil between blocks.
 	endpoints serviceEndpoints
+	pending   *pendingEndpoint
+	// prepared is nil, except that SealBlock computes the next entries in advance.
+	prepared *[]directoryEntry
 	// entries is what the directory has. It follows from config and, unless hasChanged is set, from endpoints.
 	entries    []directoryEntry
 	config     *ServiceConfig
@@ -32,7 +36,10 @@ func (st *Store) PublishService(s *Service) {
 	if config == p.config && !p.hasChanged {
 		return
 	}
-	p.endpoints.regroupEndpoints(!st.IsBelowLevel4())
+	if p.prepared == nil {
+		p.prepared = new(st.preparePublication(s))
+	}
+	entries := *p.prepared
 	if config != p.config && !st.IsBelowLevel3() {
 		// The prefix keeps a worker of feature level 2 from taking the leaf for a service without endpoints.
 		internalKey := directory.EncodeID(directory.HostsID) + directory.EncodeID(s.ID)
@@ -43,7 +50,6 @@ func (st *Store) PublishService(s *Service) {
 			st.Trees.writeNames(internalKey, config.Template.listMarkerNames(), []byte{}, nil)
 		}
 	}
-	entries := st.listDirectoryEntries(s)
 	hasSameLeaves := slices.EqualFunc(entries, p.entries, func(a, b directoryEntry) bool { return a.key == b.key && slices.Equal(a.names, b.names) })
 	if !hasSameLeaves {
 		for _, entry := range p.entries {
@@ -57,7 +63,7 @@ func (st *Store) PublishService(s *Service) {
 			st.Trees.writeEndpoints(s.ID, &entry, &previous)
 		}
 	}
-	p.entries, p.config, p.hasChanged = entries, config, false
+	p.entries, p.prepared, p.config, p.hasChanged = entries, nil, config, false
 }
 
 // listDirectoryEntries returns the names of the current revision of s, and the other candidates that lead to a
