@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"runtime"
 	"time"
 
 	"golang.org/x/net/netutil"
@@ -135,8 +136,14 @@ func serveSocket(directory string) error {
 	if err != nil {
 		return err
 	}
+	return serveListener(listener, Directory(directory))
+}
+
+// serveListener applies the limits of the server, including those of its process.
+func serveListener(listener net.Listener, directory Directory) error {
+	runtime.GOMAXPROCS(maxProcessors)
 	server := &http.Server{
-		Handler: NewHandler(Directory(directory)), MaxHeaderBytes: maxHeaderBytes,
+		Handler: NewHandler(directory), MaxHeaderBytes: maxHeaderBytes,
 		ReadTimeout: requestTimeout, WriteTimeout: requestTimeout, IdleTimeout: idleTimeout,
 	}
 	return server.Serve(netutil.LimitListener(listener, maxConnections))

@@ -21,4 +21,6 @@ const (
 	maxHeaderBytes = 16 << 10
 	requestTimeout = 30 * time.Second
 	idleTimeout    = 2 * time.Minute
+	// The server runs outside the task's cgroup, so the task's own CPU limit does not bound it.
+	maxProcessors = 1
 )
