@@ -34,9 +34,9 @@ func TestOnlyWorkersOfAnOverloadedServerBackOffBeyondASecond(t *testing.T) {
 		dialError              error
 		minSeconds, maxSeconds float64
 	}{
-		"worker of an overloaded server": {transport.ChannelWorker, transport.ErrHandshakeDropped, 3, 6},
-		"worker of a stopped server":     {transport.ChannelWorker, syscall.ECONNREFUSED, 0.5, 1},
-		"client of an overloaded server": {transport.ChannelClient, transport.ErrHandshakeDropped, 0.5, 1},
+		"new worker of an overloaded server": {transport.ChannelWorker, transport.ErrHandshakeDropped, 20, 40},
+		"worker of a stopped server":         {transport.ChannelWorker, syscall.ECONNREFUSED, 0.5, 1},
+		"client of an overloaded server":     {transport.ChannelClient, transport.ErrHandshakeDropped, 0.5, 1},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {

@@ -15,6 +15,9 @@ const (
 	maxBackoff = time.Second
 	// maxOverloadBackoff replaces maxBackoff after a dropped handshake. It leaves time for a dial within the heartbeat timeout.
 	maxOverloadBackoff = 6 * time.Second
+	// These bound that delay until a worker's first stream. At the upper one, 100,000 workers make about 3,000 dials a second.
+	minFirstDialBackoff = 4 * time.Second
+	maxFirstDialBackoff = 40 * time.Second
 	// epochEndTimeout is how long a dialer that knows of a reconfiguration waits for a survivor's streampb.EpochEnd
 	// before it redials.
 	epochEndTimeout = 250 * time.Millisecond

@@ -106,6 +106,8 @@ type dialer struct {
 	// unreachableSince is zero, or the start of the failed direct dials since the last of forwardCount forwarded ones.
 	unreachableSince time.Time
 	forwardCount     int
+	// hasConnected is set by the first stream.
+	hasConnected bool
 	// concentrators is nil unless the dialer is a worker.
 	concentrators *concentratorList
 }
@@ -129,10 +131,11 @@ func (d *dialer) closeConnection() {
 func (d *dialer) maintainStream(ctx context.Context, trust *certificate.Trust, endEpoch context.CancelCauseFunc) {
 	for backoff := minBackoff; ; backoff *= 2 {
 		err := d.openStream(ctx, trust)
-		backoff = min(backoff, d.getMaxBackoff(err))
+		backoff = d.limitBackoff(backoff, err)
 		isRestarting := false
 		if err == nil {
 			openedAt := time.Now()
+			d.hasConnected = true
 			if end := d.serveStream(ctx, trust.Current()); end != nil {
 				if ctx.Err() == nil {
 					err = checkReconfigurations(trust, end.Reconfigurations)
@@ -159,13 +162,19 @@ func (d *dialer) maintainStream(ctx context.Context, trust *certificate.Trust, e
 	}
 }
 
-// getMaxBackoff is higher for a worker whose server is overloaded, because the rest of the fleet is dialing it too. A server
-// that is down or unreachable has no work from the dials, and must get its workers back soon after its return.
-func (d *dialer) getMaxBackoff(dialError error) time.Duration {
-	if d.config.Channel == transport.ChannelWorker && errors.Is(dialError, transport.ErrHandshakeDropped) {
-		return maxOverloadBackoff
+// limitBackoff allows a longer delay for a worker whose server is overloaded, because the rest of the fleet is dialing it too.
+// A server that is down or unreachable has no work from the dials, and must get its workers back soon after its return.
+func (d *dialer) limitBackoff(backoff time.Duration, dialError error) time.Duration {
+	isOverloaded := errors.Is(dialError, transport.ErrHandshakeDropped) || errors.Is(dialError, errGreetingTimeout)
+	switch {
+	case d.config.Channel != transport.ChannelWorker || !isOverloaded:
+		return min(backoff, maxBackoff)
+	case d.hasConnected:
+		return min(backoff, maxOverloadBackoff)
+	default:
+		// Such workers know no concentrator yet, so they all dial the manager itself.
+		return min(max(backoff, minFirstDialBackoff), maxFirstDialBackoff)
 	}
-	return maxBackoff
 }
 
 func (d *dialer) reportError(ctx context.Context, err error, endEpoch context.CancelCauseFunc) {

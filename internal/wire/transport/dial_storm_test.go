@@ -1,6 +1,8 @@
 package transport
 
 import (
+	"context"
+	"net"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -21,4 +23,14 @@ func TestDialerTellsADroppedHandshakeFromAServerThatIsDown(t *testing.T) {
 		require.Error(t, err)
 		require.NotErrorIs(t, err, ErrHandshakeDropped)
 	})
+}
+
+func TestHandshakeThatTimesOutCountsAsDropped(t *testing.T) {
+	// The kernel accepts the connection, and nothing reads it.
+	address := listenOnLoopback(t).Addr().String()
+	n := NewNetwork(func(_ context.Context, address string) (net.Conn, error) { return net.Dial("tcp", address) })
+	ctx, cancel := context.WithTimeout(t.Context(), 0)
+	defer cancel()
+	_, err := n.Dial(ctx, address, ChannelWorker, certificate.GenerateKey())
+	require.ErrorIs(t, err, ErrHandshakeDropped)
 }

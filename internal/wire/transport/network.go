@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"os"
 	"strings"
 	"sync"
 	"syscall"
@@ -21,9 +22,9 @@ import (
 
 var allChannels = []Channel{ChannelPeer, ChannelSync, ChannelWorker, ChannelClient, ChannelSuccession, ChannelArchive, ChannelForward, ChannelExec, ChannelTrunk}
 
-// ErrHandshakeDropped is the failure of a dial whose server has accepted the connection, and closed it without a TLS alert.
-// A server does that when too many handshakes wait.
-var ErrHandshakeDropped = errors.New("the server closed the connection")
+// ErrHandshakeDropped is the failure of a dial whose server has accepted the connection, and then closed it without a TLS alert or
+// let the handshake time out. A server does that when too many handshakes wait, or its link is full of them.
+var ErrHandshakeDropped = errors.New("the server did not complete the handshake")
 
 // channelLane names a connection that is part of a Peer or Sync stream. No Handler sees it.
 const channelLane Channel = "Lane"
@@ -110,7 +111,8 @@ func (n *network) dialWire(ctx context.Context, address string, channel Channel,
 	connection := tls.Client(dialed, config)
 	if peerKey, err = runHandshake(ctx, connection); err != nil {
 		_ = raw.Close()
-		if errors.Is(err, io.EOF) || errors.Is(err, syscall.ECONNRESET) || errors.Is(err, syscall.EPIPE) {
+		if errors.Is(err, io.EOF) || errors.Is(err, syscall.ECONNRESET) || errors.Is(err, syscall.EPIPE) ||
+			errors.Is(err, context.DeadlineExceeded) || errors.Is(err, os.ErrDeadlineExceeded) {
 			err = fmt.Errorf("%w: %w", ErrHandshakeDropped, err)
 		}
 		return nil, peerKey, fmt.Errorf("open %s stream to %s: %w", channel, address, err)
