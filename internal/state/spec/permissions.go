@@ -168,7 +168,7 @@ func listMissingPermissions(task *api.TaskSpec, granted []string, selectReadOnly
 		requireAny(true, permissionDevice+path.Clean(device.GetHostPath()))
 	}
 	// Such a driver runs in the engine, as root and on the host's network.
-	requireAny(!container.GetLogging().WritesLocalFiles(), permissionLogDriver+container.GetLogging().GetDriver())
+	requireAny(!container.GetLogging().WritesLocalFiles() && container.GetLogging().GetDriver() != rejectedLogDriver, permissionLogDriver+container.GetLogging().GetDriver())
 	for _, sysctl := range container.GetSysctls() {
 		requireAny(!slices.Contains(safeSysctls, sysctl.GetKey()), permissionSysctl+sysctl.GetKey())
 	}
