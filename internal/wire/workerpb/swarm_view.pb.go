@@ -28,11 +28,12 @@ const (
 // A view travels in parts, each of which is an encoded SwarmView, so that their concatenation is the whole view. The manifest
 // is the concatenation of the parts' SHA-256 hashes, and the view's digest is the SHA-256 hash of the manifest.
 type SwarmView struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Networks      []*SwarmNetwork        `protobuf:"bytes,1,rep,name=networks,proto3" json:"networks,omitempty"`
-	Services      []*SwarmService        `protobuf:"bytes,2,rep,name=services,proto3" json:"services,omitempty"`
-	Tasks         []*SwarmTask           `protobuf:"bytes,3,rep,name=tasks,proto3" json:"tasks,omitempty"`
-	Nodes         []*SwarmNode           `protobuf:"bytes,4,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Networks []*SwarmNetwork        `protobuf:"bytes,1,rep,name=networks,proto3" json:"networks,omitempty"`
+	// An entry that repeats an ID continues the templates of that service.
+	Services      []*SwarmService `protobuf:"bytes,2,rep,name=services,proto3" json:"services,omitempty"`
+	Tasks         []*SwarmTask    `protobuf:"bytes,3,rep,name=tasks,proto3" json:"tasks,omitempty"`
+	Nodes         []*SwarmNode    `protobuf:"bytes,4,rep,name=nodes,proto3" json:"nodes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
