@@ -40,6 +40,17 @@ The commits cffca735 and b0072f43 alternated. No run had a violation, and the fi
 
 **The gain in effect p99 is within the noise.** I had expected 30 ms. That machine makes over 200 blocks a second, so both waits are short. Separate machines make 60 to 130, and have not been measured.
 
+With service networks (seed 13641, 200 agents), blocks are larger and the gain is clear. These runs were unpinned on 20 cores, while peak load under `manager-1-large-blocks` ran for 42 s on the other 12 (seed 13642).
+The host withheld 73 CPU seconds in the first run on the event loop. No run had a violation.
+
+| | on the event loop | in the background |
+| --- | --- | --- |
+| Networks: effect p50, ms | 151.5, 116.2, 120.4 | 116.3, 106.3, 106.4 |
+| Effect p99, ms | 272.7, 188.1, 192.5 | 180.1, 179.7, 169.7 |
+| Blocks a second | 37, 58, 54 | 62, 81, 77 |
+| The first manager's cores | 2.62, 2.72, 2.74 | 2.82, 2.85, 2.84 |
+| Peak load: effect p99, ms | 112.9, 103.9, 103.7 | 104.2, 104.2, 104.5 |
+
 ## The endpoints of services
 
 With networks, a fifth of the executing thread's time went into the services' tries and their entries in the directory, mostly waiting for memory. The thread now only lists those writes, and jobs apply them at the end of the
