@@ -141,15 +141,26 @@ func TestEventsSurviveAFaultyManagerBesideOneThatRejoinedFromASnapshot(t *testin
 		// No peer may be able to serve the block at firstHeight, which precedes the end of the first segment. Otherwise
 		// the rejoined manager may execute all blocks before it installs a snapshot.
 		firstHeight := cluster.Apply(flood...).Result.Height
-		time.Sleep(logPinDuration)
-		// Half a window is the margin for a peer that commits late.
-		for height := firstHeight; height < firstHeight+recentBlockCount+validity.WindowBlocks/2 || len(listSegmentFiles(faulty)) < 40; {
-			height = cluster.Apply(flood...).Result.Height
+		hasFirstSegment := func(index int) bool {
+			paths := listSegmentFiles(index)
+			return len(paths) > 0 && filepath.Base(paths[0]) == filepath.Base(listSegmentFiles(faulty)[0])
+		}
+		// A request of a lagging peer can keep that block in a log for longer, so the setup continues until its goal holds.
+		for attempt := uint64(1); attempt == 1 || hasFirstSegment(rejoined); attempt++ {
+			require.LessOrEqual(t, attempt, uint64(3), "the peers keep serving the first blocks")
+			time.Sleep(logPinDuration)
+			// Half a window is the margin for a peer that commits late.
+			for height := firstHeight; height < firstHeight+attempt*(recentBlockCount+validity.WindowBlocks/2) || len(listSegmentFiles(faulty)) < 40; {
+				height = cluster.Apply(flood...).Result.Height
+			}
+			require.True(t, hasFirstSegment(rejoined), "the managers name their segments alike")
+			cluster.Managers[rejoined].Wipe()
+			cluster.Managers[rejoined].Start()
+			cluster.Managers[rejoined].WaitUntilReady()
+			// The segments of the blocks that it has executed are written in the background.
+			time.Sleep(time.Second)
 		}
 		query, expected := &api.Query{Service: "web", Change: "replicas=0"}, "admin: replicas 5 -> 0"
-		cluster.Managers[rejoined].Wipe()
-		cluster.Managers[rejoined].Start()
-		cluster.Managers[rejoined].WaitUntilReady()
 		cluster.WaitUntil(func(context.Context) error {
 			if expectOnlyEvent(t, cluster.Client, query, expected); !hasReportedMissingSegment.Load() {
 				return errors.New("the rejoined manager has not refused the query")
