@@ -135,7 +135,8 @@ func TestFaultyManagerDelaysEndpointsByOnePollAtMost(t *testing.T) {
 					// The agent polls only under a lease.
 					time.Sleep(5 * time.Second)
 
-					for replicas := 1; replicas <= 8; replicas++ {
+					// The polls have jitter, so the faulty manager may not have been the first to be asked after any of 8 changes.
+					for replicas := 1; replicas <= 8 || faultCount.Load() == 0 && replicas <= 24; replicas++ {
 						c.Apply(lo.Map([]string{"web", "db", "cache", "queue"}, func(service string, _ int) *api.Operation {
 							spec := &api.ServiceSpec{Name: service, Replicas: new(uint32(replicas)), Task: task}
 							return &api.Operation{Kind: &api.Operation_DeployService{DeployService: &api.DeployService{Spec: spec}}}
