@@ -1,3 +1,5 @@
+//go:build traefik
+
 package containers
 
 import (
@@ -18,9 +20,7 @@ import (
 )
 
 func TestTraefikGivesAGuestOnlyItsOwnRoutes(t *testing.T) {
-	if *traefikPath == "" {
-		t.Skip("needs -traefik: see docs/internals/swarm-api.md")
-	}
+	require.NotEmpty(t, *traefikPath, "needs -traefik: see docs/internals/swarm-api.md")
 	t.Parallel()
 	f, _, machines := startMachines(t, 2, testcluster.Options{})
 	f.pushHostPrograms("traefik:v3.6", v1.Config{}, fstest.MapFS{}, *traefikPath)
