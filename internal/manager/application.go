@@ -25,6 +25,8 @@ type blockState struct {
 type blockEffects struct {
 	block   state.Block
 	effects *state.Effects
+	// startedAt and finishedAt bound the validation and the execution.
+	startedAt, finishedAt time.Time
 }
 
 type (

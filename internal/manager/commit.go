@@ -14,9 +14,10 @@ import (
 
 // queuedCommit is a committed block, or an installed state if effects is nil.
 type queuedCommit struct {
-	state   *state.State
-	effects *blockEffects
-	block   committedBlock
+	state       *state.State
+	effects     *blockEffects
+	block       committedBlock
+	committedAt time.Time
 }
 
 // commitQueue moves commits off the replica's goroutine.
@@ -68,7 +69,7 @@ func (a application) Commit(blocks []committedBlock) {
 	for _, block := range blocks {
 		// A descendant of the block that ends an epoch executes nothing, and has no effects.
 		if executed := block.Execution.Effects; executed != nil {
-			a.commits.push(queuedCommit{block.Execution.State.state, executed, block})
+			a.commits.push(queuedCommit{block.Execution.State.state, executed, block, now})
 			a.dispatcher.QueueChangedWorkers(executed.effects.ChangedWorkers, block.Execution.State.state.Fleet().CountWorkers())
 		}
 	}
@@ -113,7 +114,10 @@ func (m *Manager) finishCommit(commit queuedCommit) {
 	m.dispatcher.RecordLogGrants(effects.Results)
 	m.pool.SetClockLead(commit.state.GetClockLeadMs(m.replica.GetStatus().Index))
 	if m.config.OnCommit != nil {
-		m.config.OnCommit(Commit{Checkpoint: commit.block.Checkpoint, Effects: effects, PayloadBytes: commit.block.PayloadBytes})
+		m.config.OnCommit(Commit{
+			Checkpoint: commit.block.Checkpoint, Effects: effects, PayloadBytes: commit.block.PayloadBytes,
+			ExecutionStartedAt: commit.effects.startedAt, ExecutionFinishedAt: commit.effects.finishedAt, CommittedAt: commit.committedAt,
+		})
 	}
 }
 

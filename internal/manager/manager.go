@@ -76,6 +76,8 @@ type Commit struct {
 	Checkpoint   certificate.Checkpoint
 	Effects      *state.Effects
 	PayloadBytes int
+	// The execution includes the validation of the payload.
+	ExecutionStartedAt, ExecutionFinishedAt, CommittedAt time.Time
 }
 
 // Manager is one of the four managers of a cluster.

@@ -77,7 +77,7 @@ func (a application) executePayload(head *blockState, managers *certificate.Mana
 	for _, report := range block.Reports {
 		execution.AuthorCosts[report.Signer] = witness.EstimateReportCost(report.ByteCount, len(report.Body.StatusUpdates))
 	}
-	execution.Effects = &blockEffects{block, effects}
+	execution.Effects = &blockEffects{block, effects, start, time.Now()}
 	if !parent.IsLevel1() {
 		execution.ReplayWeight = estimateReplayWeight(block, effects, after)
 	}

@@ -17,7 +17,7 @@ func mergeFork(chain *managertest.Chain, commandLists ...[]*state.Command) (*sta
 	for _, commands := range commandLists {
 		block := state.Block{Height: chain.State.Height() + 1, Commands: commands}
 		after, effects := chain.State.Execute(block)
-		states, branches = append(states, after), append(branches, forkBranch{blocks: []*blockEffects{{block, effects}}})
+		states, branches = append(states, after), append(branches, forkBranch{blocks: []*blockEffects{{block: block, effects: effects}}})
 	}
 	return mergeBranches(states[0], branches)
 }

@@ -109,6 +109,7 @@ func Check(input Input) (*Report, error) {
 	c.checkPanics()
 	c.measureLatencies()
 	c.measureResources()
+	c.measureSetup()
 	return c.report, nil
 }
 

@@ -36,9 +36,9 @@ func (c *checker) findEffectTime(changed *task, isStart bool) clock.Time {
 	return c.agents[changed.Worker].findUpdate(changed.removed.Height)
 }
 
-// findLastEffects returns, for each command that changed tasks, when the last change took effect, and the same for the
+// findLastEffects returns, for each command that changed tasks, the change that took effect last, and the same for the
 // changes on workers that are not synthetic.
-func (c *checker) findLastEffects() (onAll, onAgents map[*command]clock.Time) {
+func (c *checker) findLastEffects() (onAll, onAgents map[*command]timedChange) {
 	var all, agents []timedChange
 	for _, agreed := range c.blocks {
 		for _, change := range agreed.Changes {
@@ -46,7 +46,7 @@ func (c *checker) findLastEffects() (onAll, onAgents map[*command]clock.Time) {
 			if change.Cause != api.CauseKind_CAUSE_KIND_COMMAND || sent == nil || changed == nil || sent.event.Phase != trace.PhaseRun {
 				continue
 			}
-			timed := timedChange{sent: sent, service: change.Service, block: agreed, at: c.findEffectTime(changed, change.IsStart)}
+			timed := timedChange{sent: sent, service: change.Service, block: agreed, worker: change.Worker, at: c.findEffectTime(changed, change.IsStart)}
 			if c.timeline.isCutOff(c.getWorkerEndpoint(change.Worker), agreed.committedAt, timed.at) {
 				c.report.LeftOut.CutOffTaskChanges++
 				continue
@@ -64,26 +64,34 @@ type timedChange struct {
 	sent    *command
 	service string
 	block   *block
+	worker  int
 	at      clock.Time
 }
 
-func (c *checker) findLastChanges(changes []timedChange) map[*command]clock.Time {
+func selectLaterChange(a, b timedChange) timedChange {
+	if b.at > a.at {
+		return b
+	}
+	return a
+}
+
+func (c *checker) findLastChanges(changes []timedChange) map[*command]timedChange {
 	type serviceBlock struct {
 		service string
 		block   *block
 	}
-	lastEffects, lastServiceEffects := map[*command]clock.Time{}, map[serviceBlock]clock.Time{}
+	lastEffects, lastServiceEffects := map[*command]timedChange{}, map[serviceBlock]timedChange{}
 	for _, change := range changes {
-		lastEffects[change.sent] = max(lastEffects[change.sent], change.at)
+		lastEffects[change.sent] = selectLaterChange(lastEffects[change.sent], change)
 		if change.sent.event.Service == change.service {
 			key := serviceBlock{change.service, change.block}
-			lastServiceEffects[key] = max(lastServiceEffects[key], change.at)
+			lastServiceEffects[key] = selectLaterChange(lastServiceEffects[key], change)
 		}
 	}
 	// The commands for one service in one block are reconciled together, so each waits for all their changes.
 	for _, sent := range c.executed {
-		if at, found := lastServiceEffects[serviceBlock{sent.event.Service, sent.block}]; found && sent.isApplied() {
-			lastEffects[sent] = max(lastEffects[sent], at)
+		if change, found := lastServiceEffects[serviceBlock{sent.event.Service, sent.block}]; found && sent.isApplied() {
+			lastEffects[sent] = selectLaterChange(lastEffects[sent], change)
 		}
 	}
 	return lastEffects
@@ -123,6 +131,7 @@ func summarizeGroups(samples map[string][]float64) map[string]Latency {
 func (c *checker) measureLatencies() {
 	report := c.report
 	lastEffects, lastAgentEffects := c.findLastEffects()
+	c.measurePhases(lastEffects)
 	var acks, effects, agentEffects, reads []float64
 	byType, byRegion, byOperator := map[string][]float64{}, map[string][]float64{}, map[string][]float64{}
 	bySecond := make([][]float64, c.Workload.Duration()/time.Second+1)
@@ -138,10 +147,10 @@ func (c *checker) measureLatencies() {
 			report.LeftOut.CutOffCommands++
 			continue
 		}
-		effect := getLatencyMs(sent.dueAt, max(respondedAt, lastEffects[sent]))
+		effect := getLatencyMs(sent.dueAt, max(respondedAt, lastEffects[sent].at))
 		acks, effects = append(acks, getLatencyMs(sent.dueAt, respondedAt)), append(effects, effect)
-		if at, found := lastAgentEffects[sent]; found {
-			agentEffects = append(agentEffects, getLatencyMs(sent.dueAt, max(respondedAt, at)))
+		if change, found := lastAgentEffects[sent]; found {
+			agentEffects = append(agentEffects, getLatencyMs(sent.dueAt, max(respondedAt, change.at)))
 		}
 		byType[sent.event.Type] = append(byType[sent.event.Type], effect)
 		byRegion[sent.region] = append(byRegion[sent.region], effect)

@@ -55,6 +55,10 @@ type Report struct {
 	// OtherEffectMs and OtherEffectMsBySecond omit the commands of trace.BulkOperator.
 	OtherEffectMs         Latency   `json:"other_effect_ms"`
 	OtherEffectMsBySecond []Latency `json:"other_effect_ms_by_second"`
+
+	SetupMs SetupReport `json:"setup_ms,omitzero"`
+	// Phases is nil unless the components have recorded milestones.
+	Phases *PhaseReport `json:"phases,omitempty"`
 }
 
 // Outcomes counts requests by their outcome.
@@ -93,8 +97,34 @@ func summarizeLatency(sample []float64) Latency {
 		return Latency{}
 	}
 	slices.Sort(sample)
-	getPercentile := func(percent int) float64 { return sample[(len(sample)*percent+99)/100-1] }
-	return Latency{P50: getPercentile(50), P99: getPercentile(99), Max: getPercentile(100), Count: len(sample)}
+	return Latency{P50: getPercentile(sample, 50), P99: getPercentile(sample, 99), Max: getPercentile(sample, 100), Count: len(sample)}
+}
+
+func getPercentile(sorted []float64, percent int) float64 {
+	return sorted[(len(sorted)*percent+99)/100-1]
+}
+
+// Distribution is a Latency with its mean and its 90th percentile.
+type Distribution struct {
+	Latency
+	P90  float64 `json:"p90"`
+	Mean float64 `json:"mean"`
+}
+
+func summarizeDistribution(sample []float64) Distribution {
+	if len(sample) == 0 {
+		return Distribution{}
+	}
+	latency := summarizeLatency(sample)
+	return Distribution{Latency: latency, P90: getPercentile(sample, 90), Mean: computeMean(sample)}
+}
+
+func computeMean(sample []float64) float64 {
+	var sum float64
+	for _, value := range sample {
+		sum += value
+	}
+	return roundToThousandths(sum / float64(len(sample)))
 }
 
 // LeftOut counts what the latencies do not cover.
@@ -197,6 +227,9 @@ func (r *Report) FormatSummary() string {
 	for index, manager := range r.Managers[:certificate.ManagerCount] {
 		text += fmt.Sprintf("manager %d  %.2f cores, %.0f MiB peak, %.0f MiB on disk, %d of %d views skipped\n",
 			index, manager.CPUCores, manager.PeakRSSMiB, manager.DiskMiB, manager.SkippedViews, manager.Views)
+	}
+	if r.Phases != nil {
+		text += r.Phases.formatTable() + r.SetupMs.formatTable()
 	}
 	for _, violation := range r.Violations {
 		text += fmt.Sprintf("VIOLATION  %q\n", violation)

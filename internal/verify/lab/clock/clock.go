@@ -40,6 +40,9 @@ func calibrate() (base time.Time, nanoseconds int64) {
 // Now returns the current time.
 func Now() Time { return Time((baseNanoseconds + int64(time.Since(baseTime))) / 1000) }
 
+// ConvertTime converts a result of time.Now.
+func ConvertTime(t time.Time) Time { return Time((baseNanoseconds + int64(t.Sub(baseTime))) / 1000) }
+
 // Add returns t plus duration.
 func (t Time) Add(duration time.Duration) Time { return t + Time(duration.Microseconds()) }
 

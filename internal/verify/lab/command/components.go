@@ -22,6 +22,10 @@ func addAgentsFlag(flags *pflag.FlagSet, agentCount *int) {
 	flags.IntVar(agentCount, "agents", 0, "run only this `number` of workers as agents, and the others as synthetic workers (needs --concentrators)")
 }
 
+func addPhasesFlag(flags *pflag.FlagSet, recordsPhases *bool) {
+	flags.BoolVar(recordsPhases, "phases", false, "divide the effect latency into its phases in the report")
+}
+
 // newComponentCommand returns a command with the flags that all components share.
 func newComponentCommand(name, description string, options *component.Options, run func(*cobra.Command) error) *cobra.Command {
 	command := &cobra.Command{
@@ -62,6 +66,7 @@ func newPrepareCommand() *cobra.Command {
 	flags.StringSliceVar(&options.ConcentratorAddresses, "concentrators", nil, "`host:port` of each concentrator; number N belongs to manager N mod 4")
 	flags.StringVar(&options.ClockAddress, "clock", "", "UDP `host:port` at which the primary replay serves the reference time")
 	addAgentsFlag(flags, &options.AgentCount)
+	addPhasesFlag(flags, &options.RecordsPhases)
 	flags.BoolVar(&options.AddDelay, "add-delay", false, "add the trace's round_trip_ms to each link")
 	return markRequired(command, "plan", "managers", "clock")
 }

@@ -32,6 +32,7 @@ func addRunFlags(flags *pflag.FlagSet, options *supervisor.Options) {
 	flags.StringVar(&options.WorkerDirectory, "worker-directory", "", "`directory` under which the agents keep their data (default: that of the managers)")
 	flags.IntVar(&options.Concentrators, "concentrators", 0, "the `number` of concentrators of each manager")
 	addAgentsFlag(flags, &options.AgentCount)
+	addPhasesFlag(flags, &options.RecordsPhases)
 	flags.IntVar(&options.ManagerCoreCount, "manager-cores", pin.DefaultManagerCoreCount, "the `number` of cores to which each manager is pinned")
 	flags.BoolVar(&options.UsesPackets, "packets", false, "run each component in a network namespace, and emulate the network at packet level (needs root)")
 	flags.Float64Var(&options.LossPercent, "loss", 0, "with --packets, drop this `percent` of the packets in each direction")

@@ -28,7 +28,7 @@ func GetConcentratorName(number int) string { return fmt.Sprintf("concentrator-%
 
 // RunConcentrator runs a concentrator until ctx ends. No delay is added between it and its manager.
 func RunConcentrator(ctx context.Context, options ConcentratorOptions) error {
-	identity := Identity{Kind: history.KindConcentrator, Name: GetConcentratorName(options.Number)}
+	identity := Identity{Kind: history.KindConcentrator, Name: GetConcentratorName(options.Number), ManagerIndex: plan.GetConcentratorOwner(options.Number)}
 	return Run(ctx, options.Options, identity, func(ctx context.Context, p *Process) error {
 		addresses := p.Plan.ConcentratorAddresses
 		if options.Number < 0 || options.Number >= len(addresses) {
@@ -42,7 +42,7 @@ func RunConcentrator(ctx context.Context, options ConcentratorOptions) error {
 		instance, err := concentrator.New(concentrator.Config{
 			Key: p.Plan.DeriveConcentratorKey(options.Number), Trust: p.Plan.Trust,
 			ManagerName: plan.GetManagerName(plan.GetConcentratorOwner(options.Number)),
-			Listener:    listener, Network: transport.NewNetwork(nil), Logger: p.Logger,
+			Listener:    listener, Network: p.observeConcentrator(transport.NewNetwork(nil)), Logger: p.Logger,
 		})
 		if err != nil {
 			return err

@@ -146,9 +146,11 @@ func (h *workerHost) run(ctx context.Context, driverName string) (err error) {
 
 func (h *workerHost) runAgent(ctx context.Context) error {
 	p := h.process
+	key := p.Plan.DeriveWorkerKey(h.worker.Name)
+	network := p.observeAgent(p.NewNetwork(h.worker.Endpoint()), h.worker.Index, key.Public())
 	agent, err := worker.New(worker.Config{
-		Key: p.Plan.DeriveWorkerKey(h.worker.Name), Trust: p.Plan.Trust, DataDirectory: h.directory,
-		Driver: h.driver, Network: p.NewNetwork(h.worker.Endpoint()), Logger: p.Logger.With("worker", h.worker.Name),
+		Key: key, Trust: p.Plan.Trust, DataDirectory: h.directory,
+		Driver: h.driver, Network: network, Logger: p.Logger.With("worker", h.worker.Name),
 		OnAssignment: h.driver.recordAssignmentUpdate, Endpoints: &h.driver.endpoints, KeepsEndpointsInMemory: true,
 	})
 	if err != nil {

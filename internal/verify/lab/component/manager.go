@@ -101,6 +101,7 @@ func (m *managerComponent) run(ctx context.Context) error {
 	for _, channel := range []transport.Channel{transport.ChannelSync, transport.ChannelWorker, transport.ChannelClient, transport.ChannelTrunk} {
 		config.Network = ObserveSends(config.Network, channel, func(message api.Message) { m.otherBytes.Add(int64(message.SizeVT())) })
 	}
+	config.Network = m.observeManager(config.Network)
 	if err := m.attachFaulty(&config); err != nil {
 		return err
 	}
@@ -161,6 +162,7 @@ func (m *managerComponent) recordCommit(commit manager.Commit) {
 		block = &history.Block{Height: block.Height, Digest: block.Digest, IsDigestOnly: true}
 	}
 	m.History.Append(history.Record{Block: block})
+	m.recordBlockMilestones(commit)
 }
 
 // recordSamples records a sample periodically, and whenever readiness or the number of connected workers changes.

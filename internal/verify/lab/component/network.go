@@ -7,8 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/quorate/quorate/api"
-	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/verify/lab/netem"
 	"github.com/quorate/quorate/internal/verify/lab/plan"
 	"github.com/quorate/quorate/internal/verify/lab/trace"
@@ -76,46 +74,4 @@ func (p *Process) findLink(from trace.Endpoint, address string) (*netem.Link, er
 // isBlocked reports whether a partition crosses the link, or its dialer is paused inside a process that is not.
 func (p *Process) isBlocked(key linkKey) bool {
 	return p.conditions.IsPartitioned(key.from, key.to) || !key.from.IsManager && p.conditions.HasFault(trace.ActionPause, key.from)
-}
-
-// ObserveSends returns network, changed to call onSend with every message sent on channel.
-func ObserveSends(network transport.Network, channel transport.Channel, onSend func(api.Message)) transport.Network {
-	return &observedNetwork{Network: network, channel: channel, onSend: onSend}
-}
-
-type observedNetwork struct {
-	transport.Network
-	channel transport.Channel
-	onSend  func(api.Message)
-}
-
-func (n *observedNetwork) wrapStream(channel transport.Channel, stream transport.Stream) transport.Stream {
-	if channel != n.channel {
-		return stream
-	}
-	return &observedStream{Stream: stream, onSend: n.onSend}
-}
-
-func (n *observedNetwork) Dial(ctx context.Context, address string, channel transport.Channel, key *certificate.PrivateKey) (transport.Stream, error) {
-	stream, err := n.Network.Dial(ctx, address, channel, key)
-	if err != nil {
-		return nil, err
-	}
-	return n.wrapStream(channel, stream), nil
-}
-
-func (n *observedNetwork) Serve(ctx context.Context, listener net.Listener, getKey func() *certificate.PrivateKey, handler transport.Handler) error {
-	return n.Network.Serve(ctx, listener, getKey, func(ctx context.Context, channel transport.Channel, stream transport.Stream) {
-		handler(ctx, channel, n.wrapStream(channel, stream))
-	})
-}
-
-type observedStream struct {
-	transport.Stream
-	onSend func(api.Message)
-}
-
-func (s *observedStream) Send(message api.Message) {
-	s.onSend(message)
-	s.Stream.Send(message)
 }

@@ -14,6 +14,7 @@ import (
 	"runtime/pprof"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 
 	"github.com/prometheus/procfs"
@@ -53,6 +54,8 @@ type Process struct {
 	Logger  *slog.Logger
 
 	emulator netem.Emulator
+	// recordsMilestones is read while streams hold their locks, for which a watcher may wait.
+	recordsMilestones atomic.Bool
 
 	// mutex guards the remaining fields, and is held while watchers run.
 	mutex      sync.Mutex
@@ -91,6 +94,7 @@ func Run(ctx context.Context, options Options, identity Identity, body func(cont
 		err = errors.Join(err, p.History.Close())
 	}()
 	defer p.emulator.Close()
+	p.Watch(func(c *Conditions) { p.recordsMilestones.Store(p.Plan.RecordsPhases && c.RunStart != 0) })
 
 	var background sync.WaitGroup
 	defer background.Wait()

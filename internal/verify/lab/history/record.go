@@ -40,6 +40,8 @@ type Record struct {
 
 	Block  *Block       `json:"block,omitempty"`
 	Worker *WorkerEvent `json:"worker,omitempty"`
+
+	Milestone *Milestone `json:"milestone,omitempty"`
 }
 
 // Kind is the job of a component.
@@ -61,7 +63,7 @@ type Header struct {
 	ClusterID certificate.Hash `json:"cluster_id"`
 	Kind      Kind             `json:"kind"`
 	Name      string           `json:"name"`
-	// ManagerIndex is the position of a manager in the set.
+	// ManagerIndex is the position in the set of a manager, or of a concentrator's manager.
 	ManagerIndex int `json:"manager_index"`
 	// Machine identifies one boot of one machine, and so one monotonic clock.
 	Machine string `json:"machine"`

@@ -43,6 +43,9 @@ type Options struct {
 	AddDelay bool `json:"add_delay"`
 	// UsesPackets is set if the supervisor delays and partitions the packets between the components.
 	UsesPackets bool `json:"uses_packets,omitempty"`
+	// RecordsPhases makes the components write history.Milestone records. It is off by default, because they then decode
+	// most messages twice. See journal/where-the-time-goes.md.
+	RecordsPhases bool `json:"records_phases,omitempty"`
 }
 
 // Plan describes a run.

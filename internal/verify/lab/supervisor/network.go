@@ -25,6 +25,8 @@ type NetworkOptions struct {
 	Concentrators int
 	// AgentCount is plan.Options.AgentCount.
 	AgentCount int
+	// RecordsPhases is plan.Options.RecordsPhases.
+	RecordsPhases bool
 }
 
 // packetNetwork holds the hosts of a run. supervisor.mutex guards it once the run has started.

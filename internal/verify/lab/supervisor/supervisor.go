@@ -103,6 +103,7 @@ func Run(ctx context.Context, workload *trace.Trace, options Options) (*plan.Pla
 	if err != nil {
 		return nil, err
 	}
+	planOptions.RecordsPhases = options.RecordsPhases
 	if planDirectory := filepath.Join(options.OutputDirectory, "plan"); options.OtherExecutable == "" {
 		s.plan, err = plan.Prepare(planDirectory, workload, planOptions)
 	} else {
