@@ -16,6 +16,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/containerd/errdefs"
 	"github.com/miekg/dns"
 	"github.com/moby/moby/client"
 
@@ -221,11 +222,15 @@ type containerNetwork struct{ namespace, address string }
 func listContainerNetworks(engine *dockertest.Engine, service string) (networks []containerNetwork) {
 	ctx, options := context.Background(), client.ContainerListOptions{Filters: client.Filters{}.Add("label", "quorate.service="+service)}
 	for _, running := range lo.Must(engine.ContainerList(ctx, options)).Items {
-		inspected := lo.Must(engine.ContainerInspect(ctx, running.ID, client.ContainerInspectOptions{})).Container
+		inspected, err := engine.ContainerInspect(ctx, running.ID, client.ContainerInspectOptions{})
+		// The container may have exited since the listing, and the agent may have removed it.
+		if errdefs.IsNotFound(err) || !lo.Must(inspected, err).Container.State.Running {
+			continue
+		}
 		// The label of either release has the address.
 		var record struct{ Attachment struct{ Address string } }
 		lo.Must(0, json.Unmarshal([]byte(running.Labels["quorate.record"]), &record))
-		networks = append(networks, containerNetwork{fmt.Sprintf("/proc/%d/ns/net", inspected.State.Pid), record.Attachment.Address})
+		networks = append(networks, containerNetwork{fmt.Sprintf("/proc/%d/ns/net", inspected.Container.State.Pid), record.Attachment.Address})
 	}
 	return networks
 }

@@ -19,6 +19,7 @@ const (
 	// The cores that a job reserves. Those on wall time get slack, because their timeouts expire if they share a core.
 	deterministicCoreCount = 2
 	wallTimeCoreCount      = 4
+	namespacesCoreCount    = 8
 	// A package's tests are divided among jobs of about these durations, so that no package alone delays the end of its stage.
 	deterministicJobSeconds = 60
 	wallTimeJobSeconds      = 180
@@ -95,6 +96,9 @@ func planJobs(tests []test, recorded durations, coreCount int) (jobs []job) {
 			template.coreCount = coreCount
 		case mode.stage == wallTimeStage:
 			template.coreCount, template.parallelCount = wallTimeCoreCount, max(2, coreCount/wallTimeCoreCount)
+			if slices.ContainsFunc(group, func(member test) bool { return member.traits.has(usesNamespaces) }) {
+				template.coreCount = namespacesCoreCount
+			}
 		case mode.isSingleThreaded:
 			template.coreCount, template.parallelCount = 1, 1
 		}

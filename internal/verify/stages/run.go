@@ -20,17 +20,25 @@ func runJobs(jobs []job, o options, coreCount int, results *results) {
 	for _, phaseJobs := range lo.PartitionBy(jobs, job.usesWallTime) {
 		title := lo.Ternary(phaseJobs[0].usesWallTime(), "tests on wall time", "deterministic tests")
 		results.printLine("== after %.0f s: %s", time.Since(startedAt).Seconds(), title)
+		var scratch scratchSpace
+		if phaseJobs[0].usesWallTime() {
+			var err error
+			if scratch, err = openScratchSpace(); err != nil {
+				results.printLine("== the temporary files stay on the disk, whose stalls can fail these tests: %v", err)
+			}
+		}
 		for _, planned := range phaseJobs {
 			reserveCores(planned.coreCount)
 			go func() {
 				defer freeCores.Release(int64(planned.coreCount))
 				// `go vet` is a check of its own in .ci/run.
-				output, err := exec.Command("go", planned.listTestArguments(o, "-json", "-vet=off")...).CombinedOutput()
+				output, err := scratch.newCommand("go", planned.listTestArguments(o, "-json", "-vet=off")...).CombinedOutput()
 				results.recordJob(planned, o, output, err)
 			}()
 		}
 		reserveCores(coreCount)
 		freeCores.Release(int64(coreCount))
+		scratch.close()
 	}
 	results.printLine("== all stages took %.0f s", time.Since(startedAt).Seconds())
 }

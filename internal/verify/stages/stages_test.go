@@ -57,6 +57,15 @@ func TestShardsHoldEachTestOnce(t *testing.T) {
 	}
 }
 
+func TestJobsWithNamespacesReserveMoreCores(t *testing.T) {
+	declared := getReferenceTraits("github.com/quorate/quorate/internal/verify/dockertest.RequireIsolation", false)
+	tests := []test{{packagePath: "engines", traits: declared}, {packagePath: "sockets", traits: usesSystem}}
+	for coreCount, expected := range map[int]map[string]int{32: {"engines": 8, "sockets": 4}, 2: {"engines": 2, "sockets": 2}} {
+		actual := lo.Associate(planJobs(tests, nil, coreCount), func(planned job) (string, int) { return planned.packagePath, planned.coreCount })
+		require.Equal(t, expected, actual)
+	}
+}
+
 func TestRecordedDurationsDivideAndOrderTheJobs(t *testing.T) {
 	recorded, err := parseDurations("100 race p TestA\n40 race p TestB\n30 race p TestC\n20 plain p TestC\n150 race p TestD\n140 race p TestE\n")
 	require.NoError(t, err)

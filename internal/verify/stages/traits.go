@@ -21,6 +21,8 @@ const (
 	mayUseWallTime
 	// usesCluster marks a test with whole managers, which takes seconds under the race detector.
 	usesCluster
+	// usesNamespaces marks a test with Docker Engines or network namespaces, whose changes take locks of the whole kernel.
+	usesNamespaces
 
 	// The remaining traits come from directives.
 	isDeterministic
@@ -57,6 +59,8 @@ func getReferenceTraits(fullName string, isInTestFile bool) traits {
 		return usesVirtualTime
 	case strings.HasSuffix(fullName, "/verify/inprocess.Create"):
 		return usesCluster
+	case strings.HasSuffix(fullName, "/verify/dockertest.RequireIsolation"):
+		return usesSystem | usesNamespaces
 	case isSystemFunction && isInTestFile:
 		return usesSystem
 	case isSystemFunction, timerFunctions.MatchString(fullName), fullName == "time.Since" && isInTestFile:

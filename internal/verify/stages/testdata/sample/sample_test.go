@@ -2,7 +2,9 @@ package sample
 
 import (
 	"fmt"
+	"os"
 	"os/exec"
+	"path/filepath"
 	"testing"
 	"testing/synctest"
 )
@@ -53,4 +55,15 @@ func TestOutcomeFailure(t *testing.T) {
 func TestOutcomePanic(*testing.T) {
 	go panic("cause of the panic")
 	select {}
+}
+
+// TestOutcomeFileSystem prints the type and the source of the file system of its temporary directories.
+func TestOutcomeFileSystem(t *testing.T) {
+	for _, directory := range []string{t.TempDir(), os.TempDir()} {
+		output, err := exec.Command("findmnt", "--noheadings", "--raw", "--output=FSTYPE,SOURCE", "--target", directory).Output()
+		t.Logf("file systems: %q, error: %v", output, err)
+	}
+	if err := os.Mkdir(filepath.Join(os.TempDir(), "created-by-each-job"), 0o700); err != nil {
+		t.Error(err)
+	}
 }
