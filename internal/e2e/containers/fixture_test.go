@@ -57,6 +57,11 @@ type fixture struct {
 func newFixture(t *testing.T, workerCount int) *fixture {
 	dockertest.RequireIsolation(t)
 	t.Parallel()
+	return startFixture(t, workerCount)
+}
+
+// startFixture gives a test that has called newFixture another cluster on the same engine.
+func startFixture(t *testing.T, workerCount int) *fixture {
 	f := &fixture{t: t, registry: dockertest.StartRegistry(t), directory: t.TempDir()}
 	var err error
 	f.Cluster, err = devcluster.Start(t.Context(), devcluster.Config{
@@ -65,7 +70,20 @@ func newFixture(t *testing.T, workerCount int) *fixture {
 	require.NoError(t, err)
 	f.configPath = f.AdminConfigPath
 	t.Cleanup(func() { require.NoError(t, f.Stop()) })
+	t.Cleanup(f.logWarnings)
 	return f
+}
+
+var warningPattern = regexp.MustCompile(`.* level=(WARN|ERROR) .*`)
+
+// logWarnings copies the nodes' warnings to the test's log. It does not check Failed, which is still false during a panic.
+func (f *fixture) logWarnings() {
+	for _, path := range lo.Must(filepath.Glob(filepath.Join(f.directory, "*", "*log"))) {
+		content, _ := os.ReadFile(path)
+		if warnings := warningPattern.FindAllString(string(content), -1); len(warnings) > 0 {
+			f.t.Logf("%s:\n%s", path, strings.Join(warnings, "\n"))
+		}
+	}
 }
 
 // pushImage returns the digest of a new image whose containers print version, and respond with it on port 80.

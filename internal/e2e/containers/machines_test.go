@@ -219,8 +219,14 @@ const outsideNamespace = "/proc/1/ns/net"
 // containerNetwork is the network namespace and the address of a running container.
 type containerNetwork struct{ namespace, address string }
 
-func listContainerNetworks(engine *dockertest.Engine, service string) (networks []containerNetwork) {
-	ctx, options := context.Background(), client.ContainerListOptions{Filters: client.Filters{}.Add("label", "quorate.service="+service)}
+// getContainerNetwork returns a container of this test's service on the shared engine, where other tests use the same names.
+func (f *fixture) getContainerNetwork(service string) containerNetwork {
+	return listContainerNetworks(engine, service, "test="+f.directory)[0]
+}
+
+// listContainerNetworks returns the running containers of service that have all of labels.
+func listContainerNetworks(engine *dockertest.Engine, service string, labels ...string) (networks []containerNetwork) {
+	ctx, options := context.Background(), client.ContainerListOptions{Filters: client.Filters{}.Add("label", "quorate.service="+service).Add("label", labels...)}
 	for _, running := range lo.Must(engine.ContainerList(ctx, options)).Items {
 		inspected, err := engine.ContainerInspect(ctx, running.ID, client.ContainerInspectOptions{})
 		// The container may have exited since the listing, and the agent may have removed it.

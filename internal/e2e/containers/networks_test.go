@@ -24,7 +24,7 @@ func TestWorkersOnOneEngineShareNetworksAndLeaveNothingBehind(t *testing.T) {
 	f.pushImage("web:1", "1")
 	create := func(name, worker, flags string) containerNetwork {
 		f.expectSuccess(fmt.Sprintf("service create --name %s --constraint node.hostname==%s %s REGISTRY/web:1", name, worker, flags), "")
-		return listContainerNetworks(engine, name)[0]
+		return f.getContainerNetwork(name)
 	}
 	server, peer := create("server", "worker1", "--network a --publish 8181:80"), create("peer", "worker2", "--network a")
 	for _, client := range []containerNetwork{server, peer} {
@@ -57,7 +57,7 @@ func TestUDPFlowThroughAnIngressPortFollowsAnUpdate(t *testing.T) {
 	for _, command := range []string{"service create --name udp --publish 8182:53/udp REGISTRY/web:1", "service update --update-monitor 1s --force udp"} {
 		f.expectSuccess(command, "")
 		var server net.PacketConn
-		require.NoError(t, dockertest.RunInNetworkNamespace(listContainerNetworks(engine, "udp")[0].namespace, func() (err error) {
+		require.NoError(t, dockertest.RunInNetworkNamespace(f.getContainerNetwork("udp").namespace, func() (err error) {
 			server, err = net.ListenPacket("udp4", ":53")
 			return err
 		}))
@@ -78,7 +78,7 @@ func TestNetworkThatBecomesLargeKeepsAddressesAndResolvesNewNames(t *testing.T) 
 	stack += "  known: {image: REGISTRY/web:1}\n"
 	f.writeFile("stack.yml", stack)
 	f.expectSuccess("stack deploy -c stack.yml large", "")
-	client := listContainerNetworks(engine, "large_target")[0]
+	client := f.getContainerNetwork("large_target")
 	cachedAddress := client.resolveName("known")[0] + ":80"
 	f.waitUntil("the first connection", func() bool { return canConnect(client.namespace, cachedAddress) })
 	for number := range directory.MaxSelectedNames / 2 {

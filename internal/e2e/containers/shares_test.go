@@ -26,7 +26,7 @@ func TestGuestsReachMembersButNotEachOther(t *testing.T) {
 	north, south := f.addTenant("north"), f.addTenant("south")
 	create := func(signer *fixture, name, worker, flags string) containerNetwork {
 		signer.expectSuccess(fmt.Sprintf("service create --name %s --constraint node.hostname==%s %s REGISTRY/web:1", name, worker, flags), "")
-		return listContainerNetworks(engine, name)[0]
+		return f.getContainerNetwork(name)
 	}
 	hub := create(f, "hub", "worker1", "--network lobby")
 	north.writeFile("stack.yml", `
@@ -43,7 +43,7 @@ networks: {lobby: {external: true}}`)
 	north.expectSuccess("stack deploy -c stack.yml north", "create +service north_db")
 	north.expectSuccess("stack deploy -c stack.yml north", "unchanged +service north_db")
 	guests := map[string]containerNetwork{
-		"north_db":     listContainerNetworks(engine, "north_db")[0],
+		"north_db":     f.getContainerNetwork("north_db"),
 		"south_local":  create(south, "south_local", "worker1", "--network name=lobby,alias=db,alias=hub"),
 		"south_remote": create(south, "south_remote", "worker2", "--network lobby"),
 	}
