@@ -177,6 +177,7 @@ func Open(ctx context.Context, config Config) (_ *Driver, err error) {
 	d.problem.Store(d.findProblem(engineSetup{}))
 	d.killAbandonedProcesses()
 	d.background.Go(func() { d.monitorEngine(endEngineContext) })
+	d.background.Go(d.watchStopSignals)
 	return d, nil
 }
 

@@ -5,10 +5,8 @@ import (
 	"context"
 	"strconv"
 	"syscall"
-	"time"
 
 	"github.com/moby/moby/api/types/container"
-	"github.com/moby/moby/api/types/events"
 	"github.com/moby/moby/client"
 
 	"github.com/quorate/quorate/internal/worker/network/gate"
@@ -125,26 +123,5 @@ func (d *Driver) storeOutcome(t *task, seen *observation) {
 		d.createEmptyStateFile(t, completedFile)
 	} else if seen.hasStopSignal {
 		d.createEmptyStateFile(t, interruptedFile)
-	}
-}
-
-// scanExitEvents reads the signals and exits of t among the engine's recent events. An error ends the scan.
-func (d *Driver) scanExitEvents(ctx context.Context, t *task) (hasZeroExitEvent, hasStopSignal bool) {
-	ctx, cancel := context.WithTimeout(ctx, slowRequestTimeout)
-	defer cancel()
-	stream := d.getEngine().Events(ctx, client.EventsListOptions{
-		Since: "1", Until: time.Now().Format(time.RFC3339Nano),
-		Filters: client.Filters{}.Add("container", t.containerID).Add("event", string(events.ActionKill), string(events.ActionDie)),
-	})
-	for {
-		select {
-		case event := <-stream.Messages:
-			if event.Action == events.ActionDie {
-				hasZeroExitEvent = event.Actor.Attributes["exitCode"] == "0"
-			}
-			hasStopSignal = hasStopSignal || parseSignalMask(event.Actor.Attributes["signal"])&t.getStopSignalMask() != 0
-		case <-stream.Err: //nolint:errcheck // The engine may have dropped the events anyway.
-			return hasZeroExitEvent, hasStopSignal
-		}
 	}
 }

@@ -14,12 +14,14 @@ import (
 	"github.com/quorate/quorate/internal/worker/driver"
 )
 
+func createKillEvent(containerID, signal string) events.Message {
+	return events.Message{Action: events.ActionKill, Actor: events.Actor{ID: containerID, Attributes: map[string]string{"signal": signal}}}
+}
+
 // exitAfterSignal makes c exit with 0 after the engine has sent it signal.
 func (e *fakeEngine) exitAfterSignal(c *fakeContainer, signal string) {
 	e.configure(func() {
-		e.exitEvents[c.id] = []events.Message{{
-			Action: events.ActionKill, Actor: events.Actor{Attributes: map[string]string{"signal": signal}},
-		}}
+		e.exitEvents[c.id] = []events.Message{createKillEvent(c.id, signal)}
 		e.exitContainer(c, 0)
 	})
 }
@@ -43,6 +45,43 @@ func TestExitCodeZeroAfterAnExternalStopIsNoCompletion(t *testing.T) {
 			e.configure(func() { clear(e.exitEvents) })
 			e.restartAgent()
 			require.Equal(t, test.isCompletion, e.waitForExit(1).ExitCode == 0, "after the engine has dropped its events")
+		})
+	}
+}
+
+func TestExternalStopCountsWithoutAnExitEvent(t *testing.T) {
+	e := newFakeEngine(t)
+	c := e.launchTask(createTask(1))
+	e.closeDriver()
+	e.exitAfterSignal(c, "15")
+	e.configure(func() { e.exitEvents[c.id] = e.exitEvents[c.id][:1] })
+	e.restartAgent()
+	require.Equal(t, externalStopMessage, e.waitForExit(1).Message)
+}
+
+// Other events displace that of the signal while the container shuts down.
+func TestStopSignalCountsAfterTheEngineHasDroppedItsEvent(t *testing.T) {
+	for signal, expectedMessage := range map[string]string{"15": externalStopMessage, "1": "exit status 0"} {
+		t.Run("signal "+signal, func(t *testing.T) {
+			t.Parallel()
+			e, requestCount := newFakeEngine(t), 0
+			c := e.launchTask(createTask(1))
+			e.configure(func() {
+				e.routes["GET /events"] = func(*http.Request) (int, any) {
+					if requestCount++; requestCount == 1 {
+						return http.StatusOK, []events.Message{createKillEvent("unknown", "15"), createKillEvent(c.id, signal)}
+					}
+					return http.StatusOK, []events.Message{}
+				}
+			})
+			e.waitUntil("the second request for events", func() (isRequested bool) {
+				e.configure(func() { isRequested = requestCount > 1 })
+				return isRequested
+			})
+			e.closeDriver()
+			e.configure(func() { e.exitContainer(c, 0) })
+			e.restartAgent()
+			require.Equal(t, expectedMessage, e.waitForExit(1).Message)
 		})
 	}
 }
