@@ -111,10 +111,10 @@ func (c *cluster) restartMember(index int) {
 // exchangePings bypasses intercept, so that a faulty manager stays available.
 func (c *cluster) exchangePings() {
 	for from, sender := range c.members {
-		ping := &peerpb.Ping{}
-		sender.FillPing(c.GetTime(), ping)
-		ping.Commit = nil
 		for to, receiver := range c.members {
+			ping := &peerpb.Ping{}
+			sender.FillPing(c.GetTime(), to, ping)
+			ping.Commit = nil
 			if receiver.policy.SetConnected(from, !sender.isDown); from != to && !sender.isDown && !receiver.isDown {
 				receiver.policy.RecordPing(c.GetTime(), from, true)
 				c.probeLink(to, from)

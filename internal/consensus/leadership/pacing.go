@@ -49,15 +49,28 @@ func (p *Policy) pauseAfterExecution(now time.Time, executed *Block) {
 	pacing.nextProposalAt = getLatest(pacing.nextProposalAt, now.Add(pause))
 }
 
-// RecordBacklog records that peer has blockCount certified blocks that it has not executed, and that its GetClaimedBacklog
+// RecordBacklog records that peer has blockCount certified blocks that it has not executed, and that its TakeClaimedBacklog
 // is relayedBlockCount.
 func (p *Policy) RecordBacklog(peer int, blockCount, relayedBlockCount uint64) {
 	p.peers[peer].backlogBlockCount, p.peers[peer].relayedBlockCount = blockCount, relayedBlockCount
+	if peer != p.view.leader {
+		for recipient := range p.peers {
+			p.peers[recipient].unsentBlockCount = max(p.peers[recipient].unsentBlockCount, blockCount)
+		}
+	}
 }
 
-// GetClaimedBacklog returns the highest backlog that a follower has claimed to this manager. The leader also counts the
+// TakeClaimedBacklog returns the highest claim since this manager's last ping to recipient. With only the current one, a
+// follower that withdraws its claim before each ping would make this manager pause, and the leader not.
+func (p *Policy) TakeClaimedBacklog(now time.Time, recipient int) uint64 {
+	blockCount := max(p.getClaimedBacklog(now), p.peers[recipient].unsentBlockCount)
+	p.peers[recipient].unsentBlockCount = 0
+	return blockCount
+}
+
+// getClaimedBacklog returns the highest backlog that a follower has claimed to this manager. The leader also counts the
 // claims that followers relay, so it pauses whenever one of them does. They do not, so no claim circulates.
-func (p *Policy) GetClaimedBacklog(now time.Time) (blockCount uint64) {
+func (p *Policy) getClaimedBacklog(now time.Time) (blockCount uint64) {
 	for peer := range p.peers {
 		if peer == p.view.leader || now.Sub(p.network.links[peer].lastSeenAt) >= pingTimeout {
 			continue
@@ -78,7 +91,7 @@ func (p *Policy) GetNextExecutionTime() time.Time { return p.view.pacing.nextExe
 // leader pauses too, so a false claim of a lag builds no queue, and costs at most a third of the throughput.
 func (p *Policy) pauseForLaggingPeers(now time.Time, cost time.Duration) {
 	// The pause begins at a lag of half a stall timeout, and is complete at a whole one.
-	lag := float64(p.GetClaimedBacklog(now)) * cost.Seconds() / stallTimeout.Seconds()
+	lag := float64(p.getClaimedBacklog(now)) * cost.Seconds() / stallTimeout.Seconds()
 	share := min(2*lag-1, 1)
 	if share <= 0 {
 		return

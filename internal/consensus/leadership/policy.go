@@ -52,8 +52,10 @@ type peerRecord struct {
 	// turnaround is the moving average of its response time as the leader.
 	turnaround time.Duration
 	// backlogBlockCount is the number of certified blocks that it had not executed at its last ping.
-	// relayedBlockCount is the result of GetClaimedBacklog in that ping.
+	// relayedBlockCount is the result of TakeClaimedBacklog in that ping.
 	backlogBlockCount, relayedBlockCount uint64
+	// unsentBlockCount is the highest backlog that a follower has claimed since this manager's last ping to it.
+	unsentBlockCount uint64
 	// absenceReports is indexed by the reported manager.
 	absenceReports [certificate.ManagerCount]absenceReport
 	// markExpiries holds when the timeout of a block that marks it has expired within memory.

@@ -78,7 +78,7 @@ func (n *Node) buildPing(peer int) *peerpb.PeerMessage {
 	if n.core == nil {
 		return &peerpb.PeerMessage{Ping: ping}
 	}
-	n.core.FillPing(n.now, ping)
+	n.core.FillPing(n.now, peer, ping)
 	return &peerpb.PeerMessage{Epoch: n.core.Managers().Epoch(), Ping: ping}
 }
 
