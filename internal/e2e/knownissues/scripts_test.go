@@ -90,7 +90,7 @@ func (r *runner) runScript(ctx context.Context, script script) (outcome, string)
 
 // TestKnownIssues runs the scripts, which are too irregular for continuous integration. scripts/reproduce runs it.
 func TestKnownIssues(t *testing.T) {
-	for _, program := range []string{"unshare", "nsenter", "ip", "nft", "iptables", "dockerd", "docker", "python3", "jq", "curl", "strace", "promtool", "pgrep", "readelf"} {
+	for _, program := range []string{"unshare", "ip", "python3"} {
 		prerequisite.RequireProgram(t, program)
 	}
 	if output, err := exec.Command("unshare", "--net", "--mount", "--pid", "--fork", "--mount-proc", "true").CombinedOutput(); err != nil {

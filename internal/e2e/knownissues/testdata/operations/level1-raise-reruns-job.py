@@ -2,7 +2,7 @@
 """TOOL-8: the raise from level 1 marks completed replicas of a job as failed, and the next secret update runs them again.
 
 Under 0.1.0, each of 20 replicas fails once, and completes at its last attempt. OLD_BIN_DIR must hold release 0.1.0.
-CONTROL=1 omits those failures.
+CONTROL=1 omits those failures. The client refuses this raise without --accept-losses.
 """
 import sys
 sys.dont_write_bytecode = True
@@ -31,7 +31,7 @@ def check_fault(cluster):
         cluster.start_manager(name)
     cluster.wait_for_managers(*cluster.managers)
     cluster.start_worker("w1")
-    assert wait_until(lambda: cluster.run_cli("feature-level", 4, check=False).returncode == 0, 15), "cannot raise the feature level"
+    assert wait_until(lambda: cluster.run_cli("feature-level", 4, "--accept-losses", check=False).returncode == 0, 15), "cannot raise the feature level"
     print(cluster.run_cli("service", "ls").stdout)
     cluster.run_cli("secret", "update", "--detach", "password", "-", standard_input="new")
     time.sleep(15)
