@@ -189,24 +189,25 @@ var stallProfiles = []stallProfile{
 	{20 * time.Second, 200 * time.Millisecond},
 }
 
-// runWithStalls runs two minutes of load, in which the faulty manager also delays every message by extraDelay. It
-// returns the fraction of the time for which each manager led, the number of changes of the view, and the fraction of
-// the views with a proposal that ended before their leader's last block.
+// runWithStalls runs two minutes of load, in which the faulty manager also delays every message by extraDelay, and its
+// probes by probeDelay. It returns the fraction of the time for which each manager led, the number of changes of the view,
+// and the fraction of the views with a proposal that ended before their leader's last block.
 func runWithStalls(
-	t *testing.T, profile stallProfile, extraDelay time.Duration,
+	t *testing.T, profile stallProfile, extraDelay, probeDelay time.Duration,
 ) (shares [certificate.ManagerCount]float64, termCount int, deposedFraction float64) {
 	c, random := newCluster(t), rand.New(rand.NewPCG(1, uint64(profile.meanInterval)))
 	var stalledUntil [certificate.ManagerCount]time.Time
 	hasLastBlock := map[uint64]bool{}
-	c.getSendDelay = func(from int) time.Duration {
-		return max(0, stalledUntil[from].Sub(c.GetTime())) + lo.Ternary(from == faulty, extraDelay, 0)
+	getDelay := func(from int, faultyDelay time.Duration) time.Duration {
+		return max(0, stalledUntil[from].Sub(c.GetTime())) + lo.Ternary(from == faulty, faultyDelay, 0)
 	}
+	c.getSendDelay = func(from int) time.Duration { return getDelay(from, probeDelay) }
 	c.intercept = func(from, to int, message *peerpb.PeerMessage) bool {
 		if message.Block != nil {
 			header := lo.Must(certificate.DecodeHeader(message.Block.Header.Header))
 			hasLastBlock[header.View] = hasLastBlock[header.View] || !header.IsOpen
 		}
-		c.sendMessage(from, message, c.getSendDelay(from), to)
+		c.sendMessage(from, message, getDelay(from, extraDelay), to)
 		return false
 	}
 	const step = 6 * tick
@@ -235,11 +236,10 @@ func TestHonestLeadersThatAllStallAreNotAccusedAndStillRotate(t *testing.T) {
 	for _, profile := range stallProfiles {
 		t.Run(fmt.Sprint(profile.meanInterval), func(t *testing.T) {
 			t.Parallel()
-			shares, termCount, _ := runWithStalls(t, profile, 0)
-			// A stall above the timeout cannot be told from a crash. But failed terms raise the timeout, so each full term
-			// allows one failed term, and one short term of the most distant manager.
-			if plannedCount := int(2 * time.Minute / leadership.FullTerm); termCount > 3*plannedCount {
-				t.Errorf("there were %d terms, expected at most three times the %d planned ones", termCount, plannedCount)
+			shares, termCount, _ := runWithStalls(t, profile, 0, 0)
+			// A stall above the timeout cannot be told from a crash, until the first stalls have raised the tolerance.
+			if plannedCount := int(2 * time.Minute / leadership.FullTerm); termCount > plannedCount*3/2 {
+				t.Errorf("there were %d terms, expected at most 1.5 times the %d planned ones", termCount, plannedCount)
 			}
 			if slices.Max(shares[:]) > 0.6 {
 				t.Errorf("the shares of the time are %.2f, expected none above 0.6", shares)
@@ -251,20 +251,24 @@ func TestHonestLeadersThatAllStallAreNotAccusedAndStillRotate(t *testing.T) {
 func TestHonestLeadersThatAllStallKeepTheirViews(t *testing.T) {
 	t.Parallel()
 	const maxDeposedFraction = 0.08
-	_, _, controlFraction := runWithStalls(t, stallProfile{stallProfiles[0].meanInterval, tick}, 0)
+	_, _, controlFraction := runWithStalls(t, stallProfile{stallProfiles[0].meanInterval, tick}, 0, 0)
 	require.Zero(t, controlFraction, "leaders were deposed with stalls below %v", tick)
-	_, _, fraction := runWithStalls(t, stallProfiles[0], 0)
+	_, _, fraction := runWithStalls(t, stallProfiles[0], 0, 0)
 	require.LessOrEqual(t, fraction, maxDeposedFraction, "the fraction of their views that honest leaders lost")
 }
 
+// With a probeDelay of 0, the round trips do not reveal the slow manager.
 func TestSlowLeaderLeadsLittleAmongLeadersThatStall(t *testing.T) {
+	const extraDelay = 70 * time.Millisecond
 	for _, profile := range stallProfiles {
-		t.Run(fmt.Sprint(profile.meanInterval), func(t *testing.T) {
-			t.Parallel()
-			shares, _, _ := runWithStalls(t, profile, 70*time.Millisecond)
-			if share := shares[faulty]; share > 0.15/certificate.ManagerCount {
-				t.Errorf("the slow manager led for %.1f%% of the time, expected at most 15%% of its quarter", 100*share)
-			}
-		})
+		for _, probeDelay := range []time.Duration{0, extraDelay} {
+			t.Run(fmt.Sprintf("meanInterval %v, probeDelay %v", profile.meanInterval, probeDelay), func(t *testing.T) {
+				t.Parallel()
+				shares, _, _ := runWithStalls(t, profile, extraDelay, probeDelay)
+				if share := shares[faulty]; share > 0.15/certificate.ManagerCount {
+					t.Errorf("the slow manager led for %.1f%% of the time, expected at most 15%% of its quarter", 100*share)
+				}
+			})
+		}
 	}
 }

@@ -34,7 +34,7 @@ func TestCommitsResumeSoonAfterAMarkedFollowerReturns(t *testing.T) {
 					c.catchUpMember(absent, observer)
 				}
 				// That allows for a ping, the timeout, and the view of the faulty manager, which is the chosen successor.
-				c.requireCommit(600*time.Millisecond, leader, observer, absent)
+				c.requireCommit(500*time.Millisecond, leader, observer, absent)
 				c.runLoad(300 * time.Millisecond)
 				c.requireCommit(100*time.Millisecond, leader, observer, absent)
 			})

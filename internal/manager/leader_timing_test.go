@@ -30,6 +30,22 @@ func TestExecutionOfASaturatedBlockRestartsTheLeadersTime(t *testing.T) {
 	require.WithinRange(t, timedFrom, executedAt, time.Now())
 }
 
+// The leader omits a small command of signer 1, and proposes one of signer 0.
+func TestBlockOfAnotherSignerDoesNotRestartTheLeadersTimeForACensoredCommand(t *testing.T) {
+	chain, start := managertest.NewChain(t), time.Now().Add(-time.Minute)
+	leader, follower, head := application{newDetachedManager(chain)}, application{newDetachedManager(chain)}, &blockState{state: chain.State}
+	follower.states = statestore.New()
+	leader.pool.Add([]*state.Command{chain.SignCommand(0, &api.Command{Sequence: 1})}, nil, start)
+	follower.pool.Add([]*state.Command{chain.SignCommand(1, &api.Command{Sequence: 1})}, nil, start)
+	_, sentAt, _ := follower.ForwardWork(head, 1, start)
+	require.False(t, sentAt.IsZero(), "the command is not pending")
+	execution, err := follower.Execute(head, chain.Trust.Current(), head.state.Height()+1, leader.BuildPayload(head))
+	require.NoError(t, err)
+	require.Len(t, execution.Effects.block.Commands, 1)
+	_, timedFrom, _ := follower.ForwardWork(execution.State, 1, time.Now())
+	require.Equal(t, sentAt, timedFrom)
+}
+
 func TestOnlyAFullBulkWindowRestartsTheLeadersTimeForABulkCommand(t *testing.T) {
 	const elapsed = 500 * time.Millisecond
 	for largeBytes, isRestarted := range map[int64]bool{pool.BulkWindowBytes - 1: false, pool.BulkWindowBytes: true} {

@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -21,6 +20,9 @@ import (
 
 // maxPanicDelay is the longest time for which panics may delay an innocent command.
 const maxPanicDelay = 10 * time.Second
+
+// exclusionDuration is for how long a deposed leader is excluded.
+const exclusionDuration = time.Minute
 
 // panicInjector makes the executions of all managers panic that satisfy its condition, while isEnabled is set.
 type panicInjector struct {
@@ -45,6 +47,10 @@ func startWithPanics(start testcluster.StartFunc, mustPanic panicCondition) (*te
 	}})
 	cluster.Apply(newDeployOperation(6))
 	cluster.WaitForService("web", 6)
+	// A manager that starts last may be excluded as unavailable, which must not count as an effect of a panic.
+	if len(listExclusions(cluster)) > 0 {
+		time.Sleep(exclusionDuration)
+	}
 	injector.isEnabled.Store(true)
 	return cluster, injector
 }
@@ -77,20 +83,29 @@ func requireScaleInTime(t *testing.T, cluster *testcluster.Cluster, replicas uin
 	})
 }
 
-// requireNoSuspicion also requires that the managers together have timed out at most maxExclusionCount leaders.
-func requireNoSuspicion(t *testing.T, cluster *testcluster.Cluster, maxExclusionCount int) {
-	t.Helper()
+// listExclusions returns a note for the index of each manager that any other has excluded from leading.
+func listExclusions(cluster *testcluster.Cluster) map[uint32]string {
 	excluded := map[uint32]string{}
 	for _, running := range cluster.Managers {
-		require.NoError(t, running.CheckReady())
 		for _, peer := range running.GetStatus().Peers {
-			require.Empty(t, peer.Suspicion)
-			// A manager that starts last may also be excluded, as unavailable.
-			if strings.Contains(peer.LeadershipNote, "in time") {
+			if peer.LeadershipNote != "" {
 				excluded[peer.Index] = peer.LeadershipNote
 			}
 		}
 	}
+	return excluded
+}
+
+// requireNoSuspicion also requires that the managers together have excluded at most maxExclusionCount leaders.
+func requireNoSuspicion(t *testing.T, cluster *testcluster.Cluster, maxExclusionCount int) {
+	t.Helper()
+	for _, running := range cluster.Managers {
+		require.NoError(t, running.CheckReady())
+		for _, peer := range running.GetStatus().Peers {
+			require.Empty(t, peer.Suspicion)
+		}
+	}
+	excluded := listExclusions(cluster)
 	require.LessOrEqual(t, len(excluded), maxExclusionCount, "excluded leaders: %v", excluded)
 }
 

@@ -55,6 +55,15 @@ func TestTaskThatWasStoppingBeforeARestartStillOccupiesItsSlot(t *testing.T) {
 	})
 }
 
+func TestTaskThatWasStoppingBeforeARestartIsStoppedAgain(t *testing.T) {
+	runAfterOrderedStop(t, func(_ *testing.T, c *fakeCluster) {
+		c.driver.ignoresStop = false
+		c.startAgent()
+		advanceClock(streampb.LeaseDuration)
+		c.expectRunning()
+	})
+}
+
 func TestOrderedStopsOfAnotherClusterOrKeyAreIgnored(t *testing.T) {
 	for name, getReplacement := range map[string]func(Config) (string, string){
 		"restore": func(config Config) (string, string) {

@@ -17,6 +17,6 @@ have had extend that. It doubles with each of its own [recent expiries](halt-58-
 and ran only at the leader, which left [HALT-56](halt-56-marked-blocks-uncapped-timeout.md).
 
 **Tests.** `TestCommitsResumeSoonAfterAMarkedFollowerReturns` in `internal/consensus` and `TestNoSingleManagerRaisesTheTimeoutOfAMarkedBlock` in its `leadership` package. The first one's limit of 400 ms was a wrong guess:
-it omitted one ping interval and the view of the faulty successor. It is 600 ms, and the pause was 3 to 4 s.
+it omitted one ping interval and the view of the faulty successor. It is 500 ms: the test's longest gap is 453 ms, and the pause was 3 to 4 s.
 
 **Cost.** The return still costs one view change, and excludes an honest leader.

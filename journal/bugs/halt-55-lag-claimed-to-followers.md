@@ -9,3 +9,5 @@ Found by a reviewer (a model), in virtual time. It was never released.
 **Fix.** Each ping relays the highest claim that its sender has got, and the leader counts those too.
 
 **Test.** `TestFalseClaimOfALagBuildsNoQueue`.
+
+A claim that is withdrawn before each ping was not relayed: [TEST-41](test-41-claim-withdrawn-between-pings.md).

@@ -10,4 +10,4 @@
 
 The wait ends when the old worker is down, removed or without a usable store, because a move is the remedy for those. The old task may then still run, which only the scope `shared` excludes.
 
-**Test.** `TestWriterOfANewCopyWaitsForTheWriterOfTheOldOne` fails without the fix. `TestMoveDoesNotWaitForAWorkerThatIsDown` and `TestMoveOfAPlainVolumeWaitsForNoExit` cover the moves that must not wait.
+**Test.** `TestWriterOfANewCopyWaitsForTheWriterOfTheOldOne` fails without the fix. `TestMoveOfAPlainVolumeWaitsForNoExit` covers a move that must not wait. A move from a worker that is down now waits too: `TestMoveFromAWorkerThatIsDownWaitsForAConfirmedExit`.

@@ -8,4 +8,4 @@
 
 **Fix.** The mount of each named volume names no driver, and has an option that the local driver rejects. The engine ignores it for an existing volume, and otherwise creates nothing. The label is gone.
 
-**Test.** `TestDockerCreatesNoVolumeThatIsRemovedAfterItsCheck`, on Docker 20.10.24. It replaces `TestSubstituteOfARemovedVolumeIsNotAdopted`, which used a fake engine.
+**Test.** `TestDockerCreatesNoVolumeThatIsRemovedAfterItsCheck`, on Docker 20.10.24. It replaces a test that used a fake engine.

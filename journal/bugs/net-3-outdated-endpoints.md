@@ -37,3 +37,4 @@ although it delivered only 16,076. Only the 16-bit UDP checksum stops such a dat
 
 **Exact check.** No tag that fits the header is exact, so a sender now also names the task by a 32-bit number: see [task-numbers.md](../task-numbers.md).
 `TestOutdatedEndpointDoesNotLeadToATaskWithTheSameTag` uses two tasks whose tags are equal in all 22 bits, and `TestPeerWithoutTaskNumbersExchangesTraffic` a peer with the rules of 0.4.0.
+Without task numbers, as below level 5, `TestFragmentedDatagramDoesNotReachATaskWithTheSameTagTTL` is expected to fail.

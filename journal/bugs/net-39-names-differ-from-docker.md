@@ -13,7 +13,7 @@ server may have no TCP. An agent used to adopt the running resolver of an earlie
 **Tests.** `TestResponseDependsOnTheClient`, `TestResponseAboveTheQuerysLimitIsForwarded` and `TestUpgradedWorkersKeepTheirContainersRunningAndReachable`.
 
 **Traffic.** `docker stats` still shows no traffic. The worker's metrics `quorate_task_network_{receive,transmit}_bytes_total` have the right figures, from the router's end of each
-veth pair (`TestTrafficEqualsTheCountersOfTheTasksInterface`, `TestEachTaskOfASlotHasItsOwnTrafficSeries`). They have the label `task` too, because a slot can have two tasks on a worker.
+veth pair (`TestTrafficEqualsTheCountersOfTheTasksInterface`, `TestEachTaskOfASlotHasItsOwnSeries`). They have the label `task` too, because a slot can have two tasks on a worker.
 
 **Why the engine cannot show it.** In moby 21e3f5ed3f, `GetContainerStats` (`daemon/stats.go`) omits the networks of a container with `NetworkDisabled`. Otherwise it calls
 `Sandbox.Statistics` (`daemon/libnetwork/sandbox_linux.go`), which reads the links named in the engine's own list of the interfaces that it has moved into the sandbox. It never lists the

@@ -15,4 +15,4 @@ their format, so workers of release 0.3.0 read them.
 **Cost.** Beside 2,000 container workers, one in two million honest joins is refused, and needs a new key.
 
 **A change of runtime.** A stand-in that later stated the container runtime was not checked for 4 bytes. It now keeps its runtime, gets no task, and has a problem that says why.
-`TestChangeOfRuntimeDoesNotDuplicateAMACAddress` shows it.
+`TestChangeOfRuntimeDoesNotDuplicateAMACAddressAtLevel4` shows it.

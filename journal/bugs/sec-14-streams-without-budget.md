@@ -21,3 +21,4 @@ those are about 85% of `tasks`.
 
 **Tests.** `TestOwnerBeyondItsBudgetDisplacesOnlyTheOverflow`, `TestOneKeyNeedsADayToFillAnyStream`, `TestEventsBeyondADeployersBudgetGoToTheOverflowAndStayReadable` and
 `TestExportOfAStreamIncludesItsOverflow`.
+Below level 5, `TestDeployerNeedsADayToFillTheStreamOfScaleDownsAtLevel4` is expected to fail.

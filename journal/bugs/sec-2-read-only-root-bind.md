@@ -43,3 +43,5 @@ Dropping the unused ones was rejected: a grant may precede its service, or cover
 **Tests:** `TestReadOnlyGrantGivesNoControlOfTheHost`, `TestRaiseRenamesReadOnlyGrantsThatControlTheHost` and, on a real engine, `TestDockerReadOnlyBindOfAnAliasGivesNoAccessToOtherContainers`.
 
 **Limit:** Another program's socket inside a read-only directory elsewhere can still be used, and so can a copy of `/proc` that the host's administrator has mounted elsewhere.
+
+For the grants below level 5, `TestDockerReadOnlyBindOfProcGivesNoAccessToOtherContainers` is expected to fail.

@@ -16,8 +16,9 @@ container was removed from the engine`. A copy-on-write file system may still re
 
 **Second fix:** The engine stores the same state for a job that has completed and for one that exited with 0 at its shutdown. The driver therefore starts an exit watcher, a process that
 outlives the agent and records completions by the driver's own rule. Giving the engine SIGKILL as the stop signal would also tell the two apart, but end every graceful stop at a shutdown.
-`TestCompletionWithoutAnAgentOutlastsARestartOfTheEngine` and `TestWatcherTakesNoExitDuringAShutdownForACompletion` show it. On a real cluster, the job ran twice before and once after.
+On a real cluster, the job ran twice before and once after.
 The watcher costs one process with 6 MB of private memory.
 
 **Third fix:** If the watcher was killed with the agent, as when the agent runs in a container, nothing saw the exit. From feature level 5, [the gate's record](../gate-as-init.md) holds the exit,
 and the watcher and its tests are gone. `TestRecordOfTheInitDecidesWhateverTheEngineReports` and `TestDockerOutcomeOfAJobOutlastsTheAgentTheContainerAndTheEngine` show it.
+For a task without an init, `TestCompletionWithoutAnInitOrAgentOutlastsARestartOfTheEngine` is expected to fail.

@@ -12,4 +12,4 @@
 
 **Second fix:** An independent tester of workers (a model) still saw that for 4 of 80 tasks whose agent got SIGKILL. Requests to the engine and a sync lay between the gate's error and
 that file. The driver now marks the gate as unreleased at once, so that the next agent repeats the start. Only a crash during the exchange with the gate still loses the cause.
-`TestGateThatCannotExecuteItsCommandCountsAsUnreleased` fails without it, and the tester's script passed in 2 of 2 runs.
+`TestGateThatCannotExecuteItsCommandHasNotRun` fails without it, and the tester's script passed in 2 of 2 runs.

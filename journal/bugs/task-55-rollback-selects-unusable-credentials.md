@@ -26,3 +26,5 @@ credentials after the spec, so that the fallback keeps the earlier ones. An alte
 
 **Cost.** Until the next write of the secret, each pull after such a rollback may begin with a failed login. Versions between the two are not tried, and a `--registry-secret` that is rewritten after
 an update has completed keeps no earlier version.
+
+Below level 5, `TestSharedCredentialsForOneRegistryReachNoRevisionInAnotherAtLevel4` is expected to fail.

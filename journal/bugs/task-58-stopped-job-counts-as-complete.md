@@ -13,8 +13,8 @@ Found by an independent tester of workers (a model), in 2 of 2 runs.
 that result, because the engine keeps only 256 events. The event alone would repeat a job that has completed: the kernel discards a signal for which PID 1 has no handler,
 so a plain shell script runs to its end during `docker stop`. The driver and the watcher therefore read the main process's signal masks, and skip the signals that it ignores.
 
-**Test.** `TestExitCodeZeroAfterAnExternalStopIsNoCompletion`, `TestWatcherRecordsAnExternalStop` and `TestStoppedAndRemovedContainerHasNotCompleted` failed before the fix.
-`TestJobThatIgnoresAnExternalStopCompletes` checks the other direction. The tester's script passes. On a real cluster, with the agent up and down, jobs with a handler ran again,
+**Test.** `TestExitCodeZeroAfterAnExternalStopIsNoCompletion` and `TestStoppedAndRemovedContainerHasNotCompleted` failed before the fix.
+The tester's script passes. On a real cluster, with the agent up and down, jobs with a handler ran again,
 also with `--init`. Those that ignored the stop, or got SIGHUP, completed once.
 
 **Second fix.** An independent tester of the driver (a model) found two errors in the first one.
@@ -25,11 +25,11 @@ also with `--init`. Those that ignored the stop, or got SIGHUP, completed once.
 - An interrupted job still counted as complete, in 2 of 2 runs, if health checks displaced the `kill` event during its shutdown. The driver and the watcher now each
   follow those events, and keep the time of each task's last stop signals.
 
-`TestDispositionAtTheStopSignalDecides` and `TestStopSignalCountsAfterTheEngineHasDroppedItsEvent` fail without these changes.
+`TestStopSignalCountsAfterTheEngineHasDroppedItsEvent` fails without the second change.
 
 **Third fix.** An independent tester of exits (a model) found that an interrupted job counted as complete if it exited while an engine with live-restore restarted
 (3 of 3 runs), or while containerd was stopped and the agent restarted (2 of 2). The check used the time of the engine's `die` event, which is then missing or late.
-It now uses the container's own exit time. `TestExternalStopCountsIfTheExitEventIsLateOrMissing` fails without that, and both of the tester's cases pass.
+It now uses the container's own exit time. `TestExternalStopCountsWithoutAnExitEvent` covers that, and both of the tester's cases pass.
 Another tester (a model) found two completed jobs that run again after an outage of containerd. Neither has a test of its own, and no fix was tried.
 One ignores `docker stop`, and its agent restarts, which loses `ignoredSignalMask`: before this fix that needed a shorter outage. The other gets `docker stop` after its exit.
 
@@ -37,7 +37,7 @@ One ignores `docker stop`, and its agent restarts, which loses `ignoredSignalMas
 
 **Fourth fix.** An interrupted job still counted as complete if it outlasted its grace period, had only just installed its handler, removed it around a restart of the agent, or if the
 engine had dropped the event. From feature level 5, the init writes each signal to [the gate's record](../gate-as-init.md), so no event or handler matters. The code and the tests for handlers are gone.
-`TestInitForwardsAndRecordsSignals`, `TestRecordOfTheInitDecidesWhateverTheEngineReports` and `TestDockerJobRunsBelowTheGateWithAnySettings` show it.
+`TestInitForwardsAndRecordsSignals`, `TestRecordOfTheInitDecidesWhateverTheEngineReports` and `TestDockerJobRunsBelowTheGateWithAnySettings` show it. [TEST-40](test-40-dropped-stop-signal.md) is about the tasks without an init.
 
 **Limit.** A job that gets a stop signal and still finishes its work counts as interrupted. Its signals and its wait status equal those of a job that exits with 0 at that signal,
 so no observer can tell the two apart.

@@ -14,7 +14,7 @@ certified state, for which 0.3.0 vouches. The claim needs no proof, because a ma
 **Cost.** If such a block has commands, the salvage is still refused, and names the manager to upgrade. Release 0.3.0 cannot vouch for an uncommitted block,
 and leaving the block out could lose an acknowledged command.
 
-**Tests.** `TestSalvageSelectsEveryBlockThatMayHaveCommitted` and `TestSalvageOfAVotedBlockNamesTheManagerToUpgrade`.
+**Tests.** `TestSalvageSelectsEveryBlockThatMayHaveCommitted`, and one of that message.
 `TestSalvageFailsUntilASecondManagerCanFetchTheVotedBlock` shows that a block with commands is never left out.
 
 **Later.** A rolling upgrade now starts from 0.4.0, so the message that names the manager to upgrade is deleted, with its test.

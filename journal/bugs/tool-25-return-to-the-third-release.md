@@ -17,12 +17,11 @@ random parity. An independent tester of consensus (a model) found both by readin
 honest managers of the old set have reported. They remember the parity only in memory, so it is lost for good if two of the three restart in that window.
 The state of level 2 cannot keep the reports, because both earlier releases hash it without them.
 
-**Tests.** `TestPreviousReleaseReplaysALevel2BlockOfFourUpgradedManagers`, for both releases and each step of the upgrade,
-`TestFaultyManagerCannotSelectTheChargeAtLevel2`, `TestReportsAtLevel1HaveNoAccidentalMark` and `TestTwoManagersRestoreTheChargeAtLevel2AfterAReplacement`.
-None runs release 0.3.0 itself. `TestFirstBlockAfterAReplacementKeepsTheChargeAtLevel2` is expected to fail.
+**Tests.** They covered the replay by both releases at each step of the upgrade, false reports of a faulty manager, level 1, and a replacement.
+None ran release 0.3.0 itself. That of the first block after a replacement was expected to fail.
 
 **Cost.** A single manager that moves to 0.3.0 after an upgrade from 0.2.0 cannot be told from a faulty one, and diverges at such a command.
-The first version handled that case, so `TestLiveBlockAtLevel2HasTheStateHashOfASingleManagerOfThePreviousRelease` keeps it as an expected failure.
+The first version handled that case, so a test kept it as an expected failure.
 
 **Closed.** A rolling upgrade now starts from 0.4.0, and no manager returns to 0.3.0, so nothing has to agree with its live blocks. Reports no longer
 carry the mark, and the tests above are deleted. The state machine still reads the marks of 0.4.0, because its logs of level 2 must replay:

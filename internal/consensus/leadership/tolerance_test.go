@@ -108,6 +108,56 @@ func TestSecondedFalseAlarmsGiveTheFaultyManagerOnlyWhatHonestLeadersNeeded(t *t
 	require.InDelta(t, ordinaryTimeout+toleranceFactor*lateness, f.stallLeader(3), float64(millisecond))
 }
 
+func TestSecondedComplaintsWithoutADelayGiveTheFaultyManagerNoLongerTimeout(t *testing.T) {
+	f := newFixture(0)
+	for count := range 20 {
+		f.deposeLeader(1+count%2, 0, 3)
+	}
+	require.Equal(t, newFixture(0).stallLeader(3), f.stallLeader(3))
+}
+
+// newRaisedFixture returns a policy whose timeouts have risen, because managers 1 and 2 have stalled in 30 terms.
+func newRaisedFixture(t *testing.T) *fixture {
+	f := newFixture(0)
+	for count := range 30 {
+		f.stallLeader(1 + count%2)
+	}
+	require.Greater(t, f.GetTimeout(0), time.Second)
+	return f
+}
+
+// runTerm lets leader respond with lateness, and returns for how long it has led.
+func (f *fixture) runTerm(leader int, lateness time.Duration) time.Duration {
+	f.startTerm(leader)
+	start := f.now
+	for !f.HasLeaderFailed() && f.now.Sub(start) < FullTerm {
+		f.respondLate(lateness)
+	}
+	if f.HasLeaderFailed() {
+		f.leaveView(0, 3)
+	} else {
+		f.leaveView()
+	}
+	return f.now.Sub(start)
+}
+
+func TestRaisedTimeoutsFallInEachTermAndEndAfterAMinute(t *testing.T) {
+	f := newRaisedFixture(t)
+	for start := f.now; f.now.Sub(start) < memory; {
+		previousTimeout := f.GetTimeout(0)
+		require.GreaterOrEqual(t, f.runTerm(2, 0), FullTerm)
+		require.LessOrEqual(t, f.GetTimeout(0), min(previousTimeout, 800*millisecond))
+	}
+	requireMilliseconds(t, blockTimeoutMs, f.GetTimeout(0))
+}
+
+func TestRaisedTimeoutsShelterNoSlowLeader(t *testing.T) {
+	f := newRaisedFixture(t)
+	for range 2 {
+		require.Less(t, f.runTerm(3, 50*millisecond), delayPeriodLength/2)
+	}
+}
+
 func TestLateFirstBlocksOfItsSuccessorGiveALeaderNoTolerance(t *testing.T) {
 	f := newFixture(0)
 	for range 5 {

@@ -101,7 +101,7 @@ func TestRevisionStaysProvenWithoutAReadyTask(t *testing.T) {
 	}
 }
 
-func newCredentialsSimulation(t *testing.T, replicas uint32) (*simulation, *api.ServiceSpec) {
+func newCredentialsSimulation(t reporter, replicas uint32) (*simulation, *api.ServiceSpec) {
 	s, service := newContainerSimulation(t, 2), makePublishingSpec("web", replicas)
 	s.secretVersions["key"], service.Update = 1, nil
 	service.Task.Secrets = []*api.SecretReference{{Name: "key", RegistryCredentials: true}}

@@ -53,13 +53,16 @@ func TestTaskListAgreesWithASliceAndLeavesItsParentIntact(t *testing.T) {
 		slotNumber := random.Uint32N(600)
 		expectedIDs := lo.FilterMap(expected, func(t Task, _ int) (uint64, bool) { return t.ID, t.Slot == slotNumber })
 		require.Equal(t, expectedIDs, lo.Map(slices.Collect(list.ListInSlot(0, slotNumber)), func(t *Task, _ int) uint64 { return t.ID }), "slot %d", slotNumber)
-		for _, task := range parentExpected {
-			expectedIndex, found := slices.BinarySearchFunc(expected, task.ID, func(t Task, id uint64) int { return cmp.Compare(t.ID, id) })
+		// Most neighbors of an ID belong to no task.
+		for _, taskID := range lo.FlatMap(parentExpected, func(t Task, _ int) []uint64 {
+			return []uint64{t.ID, t.ID - 1, t.ID + 1, t.ID + 1<<WorkerIndexBits}
+		}) {
+			expectedIndex, found := slices.BinarySearchFunc(expected, taskID, func(t Task, id uint64) int { return cmp.Compare(t.ID, id) })
 			if !found {
 				expectedIndex = -1
 			}
-			if index := list.findIndex(task.ID); index != expectedIndex {
-				t.Fatalf("task %d is at %d of %d, expected %d", task.ID, index, list.Len(), expectedIndex)
+			if index := list.findIndex(taskID); index != expectedIndex {
+				t.Fatalf("task %d is at %d of %d, expected %d", taskID, index, list.Len(), expectedIndex)
 			}
 		}
 		largestCount = max(largestCount, list.Len())

@@ -8,9 +8,11 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/samber/lo"
 	"github.com/stretchr/testify/require"
 
 	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/internal/verify/knownissue"
 )
 
 func TestDockerReadOnlyBindMountGivesNoAccessToOtherContainers(t *testing.T) {
@@ -60,4 +62,14 @@ func TestDockerReadOnlyBindOfAnAliasGivesNoAccessToOtherContainers(t *testing.T)
 	// Unlike a socket, the null device can be read.
 	f.launchContainer(9, buildSettings(filepath.Dir(engineSocket)), "read=/host/"+filepath.Base(engineSocket))
 	f.expectExit(9, 0, "")
+}
+
+// Below feature level 5, the managers grant bind-read-only for this source.
+func TestDockerReadOnlyBindOfProcGivesNoAccessToOtherContainers(t *testing.T) {
+	f := newDockerFixture(t)
+	other := f.launchLabelledContainer(1, &api.ContainerSpec{})
+	settings := &api.ContainerSpec{Mounts: []*api.Mount{{Type: api.MountType_MOUNT_TYPE_BIND, Source: "/proc", Target: "/host", ReadOnly: true}}}
+	f.launchContainer(2, settings, fmt.Sprintf("write=/host/%d/root/file", other.State.Pid))
+	f.waitForExit(2)
+	knownissue.ExpectFailure(t, "SEC-2", lo.Validate(f.getStatus(2).ExitCode != 0, "task 2 has created a file in task 1"))
 }

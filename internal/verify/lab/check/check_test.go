@@ -60,6 +60,10 @@ func TestEachRuleFailsOnACorruptedHistory(t *testing.T) {
 		{"slow start after a check in time", RuleLateStart, func(f *fixture) {
 			f.addWorkerEvent(12000, history.WorkerEvent{Started: 3, AuthorizationAge: 10_000_000})
 		}},
+		{"late check of a paused worker", RuleLateStart, func(f *fixture) {
+			f.addFault(trace.ActionPause, "workers:a-0", 400, 11_000)
+			f.addWorkerEvent(12000, history.WorkerEvent{Started: 3, AuthorizationAge: 3_000_000})
+		}},
 		{"replayed assignment update after the lease", RuleLateStart, func(f *fixture) { f.addWorkerEvent(9000, history.WorkerEvent{Started: 3}) }},
 		{"task does not run", RuleRunningTasks, func(f *fixture) { f.addWorkerEvent(400, history.WorkerEvent{Exited: 1}) }},
 		{"stopped task survives", RuleRunningTasks, func(f *fixture) {

@@ -15,6 +15,7 @@ import (
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/internal/verify/dockertest"
 	"github.com/quorate/quorate/internal/wire/workerpb"
+	"github.com/quorate/quorate/internal/worker/network/discovery"
 	"github.com/quorate/quorate/internal/worker/network/namespace"
 	"github.com/quorate/quorate/internal/worker/network/nftables"
 )
@@ -89,6 +90,14 @@ func TestRestartAndChangeOfRulesDeleteNoObjectInUse(t *testing.T) {
 		router.RemoveTask(100)
 		restart()
 	})), "restart without a task")
+}
+
+// A replacement of the device would fail connections.
+func TestRestartKeepsTheVXLANDevice(t *testing.T) {
+	dockertest.RequireIsolation(t)
+	router := openRoutersWithTunnel(t, discovery.View{}, api.TunnelKind_TUNNEL_KIND_VXLAN, makeRemoteRoute(2))[0]
+	expectedIndex := lo.Must(router.site.links.LinkByName(vxlanName)).Attrs().Index
+	require.Equal(t, expectedIndex, lo.Must(restartRouter(t, router).site.links.LinkByName(vxlanName)).Attrs().Index)
 }
 
 func TestRestartRevertsForeignChangesOfTheTable(t *testing.T) {

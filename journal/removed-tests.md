@@ -1,0 +1,77 @@
+# The tests that were removed or changed since release 0.4.0
+
+An independent reviewer (a model) compared each test of `b72cdbf0` whose name is gone with its successor, and read the changes of fault tests that had had no second reader.
+
+## Removed tests
+
+Of 60 tests, 4 were renamed, 16 replaced by one as strict, 19 tested deleted code, 4 reproduced what is now a stated limit, and 17 had lost some coverage.
+The usual cause of a loss was a fix that needs feature level 5: its test moved to that level, although the earlier levels keep the behavior. Once, the earlier fix was deleted too.
+
+The first column omits the prefix `Test`. † marks a test that was expected to fail, and * a new test that was seen to fail with the code broken on purpose. The other verdicts rest on reading.
+
+| Test | Commit | Verdict | Successor, or the deleted code |
+| --- | --- | --- | --- |
+| ChangeOfRuntimeDoesNotDuplicateAMACAddress | `b90c368b` | Renamed | `TestChangeOfRuntimeDoesNotDuplicateAMACAddressAtLevel4` |
+| PostgresOnALocalVolumeLosesNoAcknowledgedRow | `069fa2cd` | Renamed | `TestPostgresOnALocalVolumeLosesNoAcknowledgedRowAtLevel4` |
+| ReportWaitsForTheNextBlockOfCommandsFromLevel3 | `7b867c0c` | Renamed | `TestReportWaitsForTheNextBlockOfCommands`. The exception at level 2 was deleted. |
+| TaskLookupAgreesWithAScan | `abcba5b3` | Lost in part | `TestTaskListAgreesWithASliceAndLeavesItsParentIntact` looked up no ID that never existed, and now does. |
+| GCPercentFallsAsTheHeapGrows | `7b2819f1` | Replaced | `TestGCPercentFollowsTheLiveHeap`, for the new curve |
+| OneTermWithinTheOrdinaryLimitsEndsTheBackoff<br>BackoffEndsAfterAFewTermsHoweverManyHaveFailed | `cdfea130` | Lost | No test bounded the timeouts after failed terms. New: `TestRaisedTimeoutsFallInEachTermAndEndAfterAMinute`. |
+| RaisedLimitsShelterNoSlowLeaderUnlessAnotherWasSlowToo | `cdfea130` | Lost in part | `TestStallsOfOthersShelterNoLeaderThatIsAlwaysLate` has late probes, but no failed terms. New: `TestRaisedTimeoutsShelterNoSlowLeader`, with 0.5 s instead of 2 s. |
+| SecondedFalseAlarmsGiveTheFaultyManagerNoLongerTimeout | `cdfea130` | Lost in part | `TestSecondedFalseAlarmsGiveTheFaultyManagerOnlyWhatHonestLeadersNeeded` has another scenario. New, with the old one: `TestSecondedComplaintsWithoutADelayGiveTheFaultyManagerNoLongerTimeout`. |
+| DelaysOfOthersExcuseOverdueTimeButNoStall | `cdfea130` | Replaced | `TestOneDelayOfAnotherManagerExcusesOverdueTimeButNoStall` |
+| LimitsRiseFromTheSecondFailedTermUntilTermsComplete | `cdfea130` | Replaced | `TestTimeoutDoublesWithEachViewWithoutACommit` and `TestTimeoutsRiseWhileSeveralLeadersFailButNotForOne`. The count of failed terms was deleted. |
+| LeaderThatFillsItsBlocksIsTimedForACensoredCommand | `408531c8` | Lost in part | `TestLimitsOfBlocksExcuseALeaderOnlyAsFarAsTheyBindAnHonestOne` tests only the pool. New, for the manager: `TestBlockOfAnotherSignerDoesNotRestartTheLeadersTimeForACensoredCommand`.* |
+| OnlyTheFirstCommandOfEachSignerDisplacesOtherSigners | `408531c8` | Replaced | `TestOnlyTheFirstSmallCommandOfEachSignerDisplacesOtherSmallOnes` |
+| IncompleteVolumeIsUsableAfterAnEngineCrash† | `c1ce3fd1` | Replaced | `TestIncompleteVolumeOfACopyIsUsableAfterAnEngineCrash`, and `TestDockerCrashDuringTheCreationOfADisposableVolumeLeavesItUsable` on a real engine |
+| OptionsOfANewVolumeAreSyncedOnAnInaccessibleFileSystem† | `c1ce3fd1` | Limit | [TASK-79](bugs/task-79-unsynced-volume-options.md) states it, for an agent without the packaged capabilities. |
+| DeployerNeedsADayToFillTheStreamOfScaleDowns† | `1637642a` | Lost below level 5 | `TestOneKeyNeedsADayToFillAnyStream`. Restored for level 4. |
+| SharedCredentialsForOneRegistryReachNoRevisionInAnother† | `097dda72` | Lost below level 5 | `TestRollbackKeepsTheSharedCredentialsFromBeforeItsUpdate`. Restored for level 4. |
+| FragmentedDatagramDoesNotReachATaskWithTheSameTagTTL† | `81c5fc3f` | Lost below level 5 | `TestOutdatedEndpointDoesNotLeadToATaskWithTheSameTag`. Restored for peers without task numbers. |
+| DockerReadOnlyBindOfProcGivesNoAccessToOtherContainers† | `d19ecfcf` | Lost below level 5 | `TestReadOnlyGrantGivesNoControlOfTheHost`. Restored. |
+| CommitsResumeAfterAForkThatPrecedesTheLossOfAJournal† | `df892695` | Limit | `TestForkThatPrecedesTheLossOfAJournalCommitsNeitherBlock` asserts it. |
+| RolledBackManagerSignsNothingWhileItsOnlyWitnessIsUnreachable† | `df892695` | Limit | `TestRolledBackManagerCountsAsFaultyWhileItsOnlyWitnessIsUnreachable` asserts it. |
+| WorkerThatMissesAReplacementActsOnNoOrderOfTheOldSet† | `df892695` | Limit | `TestWorkerThatMissesAReplacementActsOnOrdersOfTheOldSetForOneLease` asserts it, and its bound. |
+| ReadmeListsTheIssuesOfTheTable<br>JournalAgreesWithTheTable<br>ListedGoTestsExpectTheirFailure | `0f2ed68b` | Replaced | `TestTablesJournalAndReproductionsAgree`, which also checks each status |
+| RaiseFromLevel1MustSkipTheLevelsThatLoseCompletions<br>RaiseThatCanNarrowAPrefixMustSkipLevel3 | `3f69d29a` | Replaced | `TestRaiseIsSentOnlyIfItConvertsNothingByAGuess`. The checks moved to the client. |
+| ListenerOfTheEngineDoesNotHoldAHostPort<br>OnlyAnUnusedRouterOfLevel2IsRemoved | `6ae1cd6a` | Code deleted | The adoption of networks from before 0.4.0 |
+| UpgradeKeepsTheVXLANDevice | `6ae1cd6a` | Lost in part | The conversion of a device of 0.3.0 was deleted, but no test of a restart checked the device. New: `TestRestartKeepsTheVXLANDevice`.* |
+| TTLOfAnUntaggedPacketIsNotTakenForATag | `4437110e` | Replaced | `TestUntaggedPacketOpensNoFlow`. Only 0.3.0 sends such packets, and they are now refused. |
+| DelayedTimersExcuseNoSlowOperation† | `1215003c` | Code deleted | The limit that grew with the delay of timers |
+| SalvageOfAVotedBlockNamesTheManagerToUpgrade | `64d989e6` | Code deleted | The message about a manager of 0.3.0 |
+| LiveBlockAtLevel2HasTheStateHashOfASingleManagerOfThePreviousRelease†<br>PreviousReleaseReplaysALevel2BlockOfFourUpgradedManagers<br>FaultyManagerCannotSelectTheChargeAtLevel2<br>ReportsAtLevel1HaveNoAccidentalMark<br>TwoManagersRestoreTheChargeAtLevel2AfterAReplacement<br>FirstBlockAfterAReplacementKeepsTheChargeAtLevel2† | `64d989e6` | Code deleted | The marking of reports. `TestReportsSelectTheChargeAtLevel2` covers the reading of stored marks. |
+| StopSignalCountsAfterTheEngineHasDroppedItsEvent | `7c83491a` | Lost, with its fix | Both are restored: [TEST-40](bugs/test-40-dropped-stop-signal.md).* |
+| JobStoppedWithoutAnAgentOrWatcherHasNotCompleted†<br>WatcherRecordsAnExternalStop | `7c83491a` | Lost below level 5 | `TestRecordOfTheInitDecidesWhateverTheEngineReports`. Restored as `TestJobStoppedWithoutAnInitOrAgentHasNotCompleted`. |
+| CompletionWithoutAnAgentOrWatcherOutlastsARestartOfTheEngine†<br>CompletionWithoutAnAgentOutlastsARestartOfTheEngine | `7c83491a` | Lost below level 5 | The same test. Restored as `TestCompletionWithoutAnInitOrAgentOutlastsARestartOfTheEngine`. |
+| ExternalStopCountsIfTheExitEventIsLateOrMissing | `7c83491a` | Lost | The times no longer matter, but a missing event still can. New: `TestExternalStopCountsWithoutAnExitEvent`.* |
+| ExitCodeZeroFromEngineStartupIsNoCompletion<br>LostExitCodeIsDetectedAfterTwoRestartsOfTheEngine† | `7c83491a` | Replaced | `TestExitCodeZeroFromARestartedEngineNeedsAnEvent` |
+| InterruptedStartOnTheHostNetworkIsNoFailure† | `7c83491a` | Replaced | `TestInterruptedStartWithoutARouterIsNoFailure` and `TestDockerInterruptedStartOnTheHostNetworkRunsNoCommand` |
+| MissedExitIsDetectedWithoutARecordOfTheProcess† | `7c83491a` | Replaced | `TestInvisibleProcessDoesNotCountAsExited`, in the case "visible engine, no record" |
+| StartIsRepeatedInASecondOutageOfContainerd† | `7c83491a` | Replaced | `TestStartsAreRepeatedOnlyUntilAnOutageOfContainerdTimesOut` |
+| GateThatCannotExecuteItsCommandCountsAsUnreleased | `7c83491a` | Renamed | `TestGateThatCannotExecuteItsCommandHasNotRun` |
+| ExitCodeOutlastsAnOutageOfContainerd<br>ExitCodeIsRequestedOnlyIfItCanBeVerified<br>MissedExitCodeOutlastsARestartOfTheAgent† | `7c83491a` | Code deleted | The request for a missed exit code. With an init, `TestCompletionIsReportedIfTheEngineMissesTheExit` covers the outcome. Without one the job runs again, which `TestNextAgentDetectsAnExitThatTheEngineHasMissed` shows. |
+| JobThatIgnoresAnExternalStopCompletes<br>ProcessInSigwaitAwaitsTheStopSignal<br>DispositionAtTheStopSignalDecides<br>JobThatRemovesItsHandlerBeforeAnAgentRestartHasNotCompleted† | `7c83491a` | Code deleted | The reading of signal handlers. Every stop signal now counts as an interruption. |
+| WatcherTakesNoExitDuringAShutdownForACompletion<br>NextDriverEndsTheWatcher | `7c83491a` | Code deleted | The exit watcher |
+
+## Changed fault tests
+
+| Change | Verdict | Action |
+| --- | --- | --- |
+| [TEST-18](bugs/test-18-missed-steps-of-a-move.md) | Stricter, since each fault hits its step. But the test now kills the stopping task itself, so a restarted agent that forgot the stop would pass. | New: `TestTaskThatWasStoppingBeforeARestartIsStoppedAgain` |
+| [TEST-19](bugs/test-19-command-line-on-wall-time.md) | As strict. All four tests with a concurrent command fail without it. | None |
+| `ecd7f7b2`, `d24d33a1` | As strict. Each repeats only a setup, a bounded number of times, and no assertion. | None |
+| `TestPauseCommitsDuringAnEvictionPanic` | Weaker. To ignore the start-up, it counted only exclusions for a late block, and so none for blocks that do not commit or for a resignation. | It waits until the exclusions of the start-up have expired, and counts all later ones. It passed 12 runs, and failed 2 of 8 without the fix of `140264d8`. |
+| Late starts, `cffca735` | The rule is that of the release, and also rejects a late check during a pause. No test covered that addition. | New case in `TestEachRuleFailsOnACorruptedHistory`* |
+| [TEST-5](bugs/test-5-stalls-depose-leaders.md) | The bound, seed and stalls are the same. But the slow leader of a neighboring test had begun to delay its probes too, which is another attack. | `TestSlowLeaderLeadsLittleAmongLeadersThatStall` runs both. Honest leaders may have 19 terms instead of 39, and have 14. |
+| [HALT-14](bugs/halt-14-raised-limits.md), `tolerance_test.go` | Weaker: see the rows of `cdfea130`, and below. | Three new tests |
+| [HALT-48](bugs/halt-48-returned-marked-follower.md) | The limit of 400 ms was never committed. The gaps are 263 and 453 ms in every run, and the bug's are seconds. | The limit is 500 ms instead of 600. |
+| [HALT-55](bugs/halt-55-lag-claimed-to-followers.md) | No claim circulates, and a false relay costs no more than a false claim. But a well-timed claim was not relayed. | [TEST-41](bugs/test-41-claim-withdrawn-between-pings.md)* |
+
+**Two bounds of the release no longer hold,** as a cost of [the tolerance](leader-tolerance.md), if honest leaders really stall. After 30 stalled terms of two of them, the first good term lowers the timeout
+from 1.6 to 0.8 s, and the sixth to the ordinary 89 ms. The release needed one term. A faulty manager that has seconded those complaints may then stall for 3.1 s, where the release's test allowed twice the ordinary time.
+Complaints without a real delay give it nothing.
+
+## Unused test data
+
+Five files with failing inputs of a property test had been committed with it. They are deleted, and Git ignores such files. Only one script remains in `internal/e2e/knownissues`, so the helpers of the others are
+deleted too. That script had [stopped working](bugs/test-42-reproduction-refused-by-the-client.md).
