@@ -16,6 +16,7 @@ import (
 	"os"
 	"os/signal"
 	"strings"
+	"sync"
 	"syscall"
 	"time"
 )
@@ -60,14 +61,34 @@ func serveHTTP(buildResponse func() (string, error)) error {
 	})
 	ctx, stop := signal.NotifyContext(context.Background(), syscall.SIGTERM)
 	defer stop()
-	server, failure := &http.Server{Addr: ":8000", ReadHeaderTimeout: requestTimeout}, make(chan error, 1)
-	go func() { failure <- server.ListenAndServe() }()
-	select {
-	case err := <-failure:
+	listener, err := net.Listen("tcp", ":8000")
+	if err != nil {
 		return err
-	case <-ctx.Done():
-		return server.Shutdown(context.Background())
 	}
+	return serveConnections(ctx, listener, http.DefaultServeMux)
+}
+
+// serveConnections accepts connections until ctx ends, and returns when each has had its response. Server.Shutdown would not do:
+// it closes an accepted connection without a response if the request arrives after the call.
+func serveConnections(ctx context.Context, listener net.Listener, handler http.Handler) error {
+	var connections sync.WaitGroup
+	server := &http.Server{Handler: handler, ReadHeaderTimeout: requestTimeout, ConnState: func(_ net.Conn, state http.ConnState) {
+		switch state {
+		case http.StateNew:
+			connections.Add(1)
+		case http.StateClosed:
+			connections.Done()
+		default:
+		}
+	}}
+	context.AfterFunc(ctx, func() { _ = listener.Close() })
+	if err := server.Serve(listener); ctx.Err() == nil {
+		return err
+	}
+	// This closes the idle connections, and each other one after its response.
+	server.SetKeepAlivesEnabled(false)
+	connections.Wait()
+	return nil
 }
 
 func fetchText(url string) (string, error) {
