@@ -14,4 +14,4 @@ A rule on time alone would fail every command that leaves a background process, 
 
 **Test.** `TestExecOutputThatTheEngineMayHaveTruncatedIsAnError`, `TestSlowReaderAndPauseBeforeTheExitLeaveExecOutputComplete`.
 
-**Cost.** Such a pause also fails large outputs that are complete: 9 of the 10 errors in the repeated trial. The rule relies on the size of the engine's buffer, which was seen only in Docker Engine 20.10.
+**Cost.** Such a pause also failed large outputs that were complete: 9 of the 10 errors in the repeated trial. [CLIENT-69](client-69-exec-output-false-alarm.md) moved the rule into a process that a pause of the agent does not affect. The rule relies on the size of the engine's buffer, which was seen only in Docker Engine 20.10.

@@ -199,10 +199,14 @@ func (f *fixture) checkHalfClosedConnection() {
 	}
 }
 
+func (f *fixture) signalNode(name string, signal syscall.Signal) {
+	pid := lo.Must(strconv.Atoi(strings.TrimSpace(string(lo.Must(os.ReadFile(filepath.Join(f.directory, name, "pid")))))))
+	require.NoError(f.t, syscall.Kill(pid, signal))
+}
+
 func (f *fixture) checkEndsOfSessions() {
 	killNode := func(name string) {
-		pid := lo.Must(strconv.Atoi(strings.TrimSpace(string(lo.Must(os.ReadFile(filepath.Join(f.directory, name, "pid")))))))
-		require.NoError(f.t, syscall.Kill(pid, syscall.SIGKILL))
+		f.signalNode(name, syscall.SIGKILL)
 		f.waitUntil("the restart of "+name, func() bool { return len(lo.Must(f.RestartExited())) > 0 })
 	}
 	containerIDs, relay := f.listContainerIDs(), f.Trust.Current().Set().Managers[3].Name

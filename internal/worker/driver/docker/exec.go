@@ -21,6 +21,7 @@ import (
 	"github.com/quorate/quorate/internal/async/wait"
 	"github.com/quorate/quorate/internal/wire/taskexec"
 	"github.com/quorate/quorate/internal/wire/workerpb"
+	"github.com/quorate/quorate/internal/worker/driver/docker/execrelay"
 	"github.com/quorate/quorate/internal/worker/network/namespace"
 )
 
@@ -95,12 +96,12 @@ type execProcess struct {
 	task        *task
 	execID      string
 	hasTerminal bool
-	attached    client.HijackedResponse
+	// attached uses relay as its connection.
+	attached client.HijackedResponse
+	relay    *execrelay.Connection
 	// pid is 0 until the process is known to have started. With it, a kill needs no engine.
-	pid int
-	// requestedAt precedes the start of the process.
-	requestedAt time.Time
-	hasExited   atomic.Bool
+	pid       int
+	hasExited atomic.Bool
 }
 
 // StartProcess implements taskexec.Runtime.
@@ -115,7 +116,7 @@ func (d *Driver) StartProcess(ctx context.Context, taskID uint64, command taskex
 	if !hasKillCapability() {
 		return nil, errors.New("the worker needs root or CAP_KILL, without which it could not end the process")
 	}
-	p := &execProcess{driver: d, task: t, hasTerminal: command.Terminal != nil, requestedAt: time.Now()}
+	p := &execProcess{driver: d, task: t, hasTerminal: command.Terminal != nil}
 	size := client.ConsoleSize{Height: uint(command.Terminal.GetRows()), Width: uint(command.Terminal.GetColumns())}
 	created, err := d.getEngine().ExecCreate(ctx, t.containerID, client.ExecCreateOptions{
 		Cmd: command.Arguments, Env: command.Environment, User: command.User, WorkingDir: command.WorkingDirectory,
@@ -128,17 +129,37 @@ func (d *Driver) StartProcess(ctx context.Context, taskID uint64, command taskex
 	if err := p.saveMarker(); err != nil {
 		return nil, err
 	}
-	attached, err := d.getEngine().ExecAttach(ctx, p.execID, client.ExecAttachOptions{TTY: p.hasTerminal, ConsoleSize: size})
-	if err == nil {
-		p.attached = attached.HijackedResponse
+	if err = p.attachThroughRelay(ctx, size); err == nil {
 		err = p.waitForStart(ctx)
 	}
 	if err != nil {
 		return nil, errors.Join(err, p.Close())
 	}
+	p.relay.WatchProcess(p.pid)
 	// Engines before release 23.0 ignore ConsoleSize.
 	p.Resize(ctx, command.Terminal)
 	return p, nil
+}
+
+// attachThroughRelay requests the start of the process, on a connection that its relay already holds.
+func (p *execProcess) attachThroughRelay(ctx context.Context, size client.ConsoleSize) error {
+	d := p.driver
+	dialed, err := d.dialEngine(ctx)
+	if err != nil {
+		return err
+	}
+	if p.relay, err = execrelay.Start(dialed.(*net.UnixConn)); err != nil {
+		return errors.Join(err, dialed.Close())
+	}
+	relayed, err := client.New(client.WithHost(d.config.Host), client.WithAPIVersion(d.getEngine().ClientVersion()),
+		client.WithDialContext(func(context.Context, string, string) (net.Conn, error) { return p.relay, nil }))
+	if err != nil {
+		return err
+	}
+	defer relayed.Close()
+	attached, err := relayed.ExecAttach(ctx, p.execID, client.ExecAttachOptions{TTY: p.hasTerminal, ConsoleSize: size})
+	p.attached = attached.HijackedResponse
+	return err
 }
 
 func hasKillCapability() bool {
@@ -187,18 +208,10 @@ func (p *execProcess) Resize(ctx context.Context, size *workerpb.TerminalSize) {
 }
 
 func (p *execProcess) CopyOutput(stdout, stderr io.Writer) (err error) {
-	ctx, cancel := context.WithCancel(context.Background())
-	defer cancel()
-	output := &execOutput{source: p.attached.Reader, runningAt: p.requestedAt}
-	go output.drainAfterExit(ctx, func() bool { return !p.driver.isOfContainer(p.task, p.pid) })
 	if p.hasTerminal {
-		_, err = io.Copy(stdout, output)
+		_, err = io.Copy(stdout, p.attached.Reader)
 	} else {
-		_, err = stdcopy.StdCopy(stdout, stderr, output)
-	}
-	// An engine that closes the socket with unread input causes this error, after all of its output.
-	if err == nil || errors.Is(err, unix.ECONNRESET) {
-		return output.checkComplete()
+		_, err = stdcopy.StdCopy(stdout, stderr, p.attached.Reader)
 	}
 	return err
 }
@@ -213,8 +226,11 @@ func (p *execProcess) Close() (err error) {
 	if !p.hasExited.Load() {
 		err = p.killSession()
 	}
-	if p.attached.Conn != nil {
-		p.attached.Close()
+	if p.relay != nil {
+		// The relay of a process that may still run keeps its input open.
+		if _ = p.relay.Close(); err == nil {
+			p.relay.Kill()
+		}
 	}
 	if err != nil {
 		p.driver.config.Logger.Warn("cannot kill the process of an exec session; retrying", "task", p.task.ID, "error", err)

@@ -1,4 +1,4 @@
-package docker
+package execrelay
 
 import (
 	"bytes"
@@ -23,8 +23,8 @@ const (
 )
 
 // execOutput is the engine's stream of a process's output. A slow reader blocks the process while it runs. After its exit, the
-// engine would instead discard the rest without an error, so that is read into memory at once. If the agent is too late for that,
-// as after a pause, checkComplete fails.
+// engine would instead discard the rest without an error, so that is read into memory at once. If the relay is too late for that,
+// as after a pause of the whole machine, checkComplete fails.
 type execOutput struct {
 	// readMutex guards source and drained, and is held while a read blocks.
 	readMutex sync.Mutex
@@ -44,23 +44,27 @@ func (o *execOutput) Read(buffer []byte) (int, error) {
 	if o.drained.Len() > 0 {
 		return o.drained.Read(buffer)
 	}
-	count, err := o.source.Read(buffer)
-	o.recordArrival(buffer[:count])
-	return count, err
+	return o.readSource(buffer)
 }
 
-func (o *execOutput) recordArrival(data []byte) {
+func (o *execOutput) readSource(buffer []byte) (int, error) {
+	count, err := o.source.Read(buffer)
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
 	if time.Since(o.runningAt) >= engineDrainTimeout {
-		o.lateBytes += len(data)
+		o.lateBytes += count
 	}
+	return count, err
 }
+
+type readerFunc func(buffer []byte) (int, error)
+
+func (read readerFunc) Read(buffer []byte) (int, error) { return read(buffer) }
 
 func (o *execOutput) recordRunning(runningAt time.Time) {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
-	// The agent may have been paused since the observation, which then says nothing about the bytes that have followed it.
+	// The relay may have been paused since the observation, which then says nothing about the bytes that have followed it.
 	if time.Since(runningAt) < engineDrainTimeout {
 		o.runningAt, o.lateBytes = runningAt, 0
 	}
@@ -77,7 +81,7 @@ func (o *execOutput) drainAfterExit(ctx context.Context, hasExited func() bool) 
 	o.readMutex.Lock()
 	defer o.readMutex.Unlock()
 	// The source stays at its end after an error. If the engine has failed, so does the request for the exit code.
-	_, _ = io.CopyN(&o.drained, io.TeeReader(o.source, writerFunc(o.recordArrival)), maxDrainedBytes)
+	_, _ = io.CopyN(&o.drained, readerFunc(o.readSource), maxDrainedBytes)
 }
 
 // checkComplete follows the end of the output, and fails if the engine may have discarded some of it.

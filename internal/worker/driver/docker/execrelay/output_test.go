@@ -1,16 +1,13 @@
-package docker
+package execrelay
 
 import (
-	"bufio"
 	"io"
-	"net"
 	"strings"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
-	"github.com/moby/moby/client"
 	"github.com/stretchr/testify/require"
 )
 
@@ -49,14 +46,10 @@ func TestExecOutputThatTheEngineMayHaveTruncatedIsAnError(t *testing.T) {
 		{"short output after the timeout", time.Minute, 100_000, true},
 	} {
 		synctest.Test(t, func(t *testing.T) {
-			// No process is in procDirectory, so this one has exited.
-			process := &execProcess{
-				driver: &Driver{config: Config{procDirectory: t.TempDir()}}, task: &task{}, hasTerminal: true, requestedAt: time.Now(),
-				attached: client.HijackedResponse{Reader: bufio.NewReader(strings.NewReader(strings.Repeat("x", test.unreadBytes)))},
-			}
+			source := &execOutput{source: strings.NewReader(strings.Repeat("x", test.unreadBytes)), runningAt: time.Now()}
 			time.Sleep(test.pause)
 			var output strings.Builder
-			err := process.CopyOutput(&output, nil)
+			err := copyOutput(&output, source)
 			require.Equal(t, test.unreadBytes, output.Len(), test.name)
 			require.Equal(t, test.isComplete, err == nil, "%s: %v", test.name, err)
 		})
@@ -76,23 +69,4 @@ func TestSlowReaderAndPauseBeforeTheExitLeaveExecOutputComplete(t *testing.T) {
 		require.NoError(t, err)
 		require.NoError(t, output.checkComplete())
 	})
-}
-
-type halfClosableConnection struct {
-	net.Conn
-	isInputClosed bool
-}
-
-func (c *halfClosableConnection) CloseWrite() error {
-	c.isInputClosed = true
-	return nil
-}
-
-func TestEndOfInputReachesTheEngineOnlyWithoutATerminal(t *testing.T) {
-	for _, hasTerminal := range []bool{false, true} {
-		connection := &halfClosableConnection{}
-		process := &execProcess{hasTerminal: hasTerminal, attached: client.HijackedResponse{Conn: connection}}
-		require.NoError(t, process.CloseWrite())
-		require.Equal(t, !hasTerminal, connection.isInputClosed, "hasTerminal is %t", hasTerminal)
-	}
 }

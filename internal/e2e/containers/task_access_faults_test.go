@@ -1,0 +1,77 @@
+package containers
+
+import (
+	"bufio"
+	"fmt"
+	"io"
+	"os"
+	"os/exec"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/moby/moby/client"
+	"github.com/samber/lo"
+	"github.com/stretchr/testify/require"
+)
+
+// startScript runs script in the task web.1, and returns once it has started.
+func (f *fixture) startScript(script string) (_ *exec.Cmd, input io.Writer, output io.Reader) {
+	command := f.newShellCommand("exec quorate task exec -i web.1 sh -c 'echo started; " + script + "'")
+	command.Stderr = f.t.Output()
+	input, reader := lo.Must(command.StdinPipe()), bufio.NewReader(lo.Must(command.StdoutPipe()))
+	require.NoError(f.t, command.Start())
+	f.t.Cleanup(func() { _ = command.Wait() })
+	require.Equal(f.t, "started\n", lo.Must(reader.ReadString('\n')))
+	return command, input, reader
+}
+
+func TestCrashOfTheAgentDoesNotEndTheInputOfACommand(t *testing.T) {
+	f := newFixture(t, 1)
+	f.pushBusybox()
+	f.expectSuccess("service create --name web REGISTRY/busybox nc -ll -p 9000", "")
+	command, input, output := f.startScript("cat && echo > /tmp/accepted")
+	lo.Must(io.WriteString(input, "partial"))
+	lo.Must(io.ReadFull(output, make([]byte, len("partial"))))
+	f.signalNode("worker1", syscall.SIGKILL)
+	_ = command.Wait()
+	require.Equal(t, 125, command.ProcessState.ExitCode())
+	require.Never(t, func() bool { return !f.hasProcess("accepted") }, 2*time.Second, 100*time.Millisecond, "the command has ended without an agent")
+	f.waitUntil("the restart of the agent", func() bool { return len(lo.Must(f.RestartExited())) > 0 })
+	f.waitUntil("the end of the command", func() bool { return !f.hasProcess("accepted") })
+	f.waitUntil("access to the task", func() bool { return f.newShellCommand("quorate task exec web.1 id").Run() == nil })
+	f.expectExitCode("quorate task exec web.1 cat /tmp/accepted", 1, "No such file")
+}
+
+func TestPauseOfTheAgentLeavesTheOutputOfACommandComplete(t *testing.T) {
+	f := newFixture(t, 1)
+	f.pushBusybox()
+	f.expectSuccess("service create --name web REGISTRY/busybox nc -ll -p 9000", "")
+	// Each process exits during the pause if the buffers before the agent hold its output, which is true up to about 1.4 MB.
+	var refreshes, checks []func()
+	for size := int64(1100 << 10); size < 1500<<10; size += 64 << 10 {
+		command, input, output := f.startScript(fmt.Sprintf("read line; echo; until [ -e /tmp/paused ]; do sleep 0.1; done; busybox head -c %d /dev/zero", size))
+		refreshes = append(refreshes, func() {
+			lo.Must(io.WriteString(input, "\n"))
+			lo.Must(io.ReadFull(output, make([]byte, 1)))
+		})
+		checks = append(checks, func() {
+			require.Equal(t, size, lo.Must(io.Copy(io.Discard, output)), "bytes of output")
+			require.NoError(t, command.Wait())
+		})
+	}
+	state := lo.Must(engine.ContainerInspect(t.Context(), f.listContainerIDs()[0], client.ContainerInspectOptions{})).Container.State
+	// A manager ends a session's stream after 6 s without data, and an idle one would have used half of that.
+	for _, refresh := range refreshes {
+		refresh()
+	}
+	f.signalNode("worker1", syscall.SIGSTOP)
+	err := os.WriteFile(fmt.Sprintf("/proc/%d/root/tmp/paused", state.Pid), nil, 0o600)
+	// This exceeds the engine's 2 s, and is half of the lease.
+	time.Sleep(3 * time.Second)
+	f.signalNode("worker1", syscall.SIGCONT)
+	require.NoError(t, err)
+	for _, check := range checks {
+		check()
+	}
+}
