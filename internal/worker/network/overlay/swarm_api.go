@@ -17,7 +17,9 @@ import (
 	"github.com/quorate/quorate/internal/async/wait"
 	"github.com/quorate/quorate/internal/wire/directory"
 	"github.com/quorate/quorate/internal/wire/workerpb"
+	"github.com/quorate/quorate/internal/worker/network/discovery"
 	"github.com/quorate/quorate/internal/worker/network/nftables"
+	"github.com/quorate/quorate/internal/worker/network/resolver"
 	"github.com/quorate/quorate/internal/worker/network/swarmapi"
 )
 
@@ -135,7 +137,7 @@ func (d *dataPath) planSwarmViews(changes inputs) {
 	for taskID, task := range changes.tasks {
 		if view := changes.swarmViews[taskID]; view != nil {
 			d.planner.planSwarmView(taskID, task, view)
-			d.requestBalancedServices(view)
+			requestBalancedServices(d.site.getResolver(), view)
 		} else {
 			d.planner.elements.replace(swarmViewOwner(taskID), nil)
 		}
@@ -144,7 +146,20 @@ func (d *dataPath) planSwarmViews(changes inputs) {
 
 // requestBalancedServices follows the services to whose virtual addresses Traefik connects. On a large network, the router
 // otherwise translates only the addresses of names that a task has resolved.
-func (d *dataPath) requestBalancedServices(view *workerpb.SwarmView) {
+//
+// A view can have more such services than a worker can follow. Their tenants then take turns, and tasks keep room for their own requests.
+func requestBalancedServices(requests resolver.Directory, view *workerpb.SwarmView) {
+	room, nameCounts := resolver.MaxRequests-spareRequestCount/2-len(requests.ListRequests()), map[string]int{}
+	for _, name := range discovery.OrderFairly(listBalancedNames(view), nil) {
+		if nameCounts[name.Scope]++; nameCounts[name.Scope] <= maxRequestedNames && room > 0 && !requests.HasRequest(name) {
+			// After a failure, the next change of the view repeats the request.
+			_, _ = requests.AddRequest(name)
+			room--
+		}
+	}
+}
+
+func listBalancedNames(view *workerpb.SwarmView) (names []directory.Selection) {
 	for _, service := range view.Services {
 		if slices.ContainsFunc(service.Labels, selectsVirtualAddress) {
 			for _, network := range service.Networks {
@@ -152,11 +167,11 @@ func (d *dataPath) requestBalancedServices(view *workerpb.SwarmView) {
 				if slices.Contains(service.GuestNetworks, network) {
 					name = directory.Selection{Scope: directory.GetGuestScope(network), Name: directory.FormatGuestName(name.Name)}
 				}
-				// After a failure, the next change of the view repeats the request.
-				_, _ = d.site.getResolver().AddRequest(name)
+				names = append(names, name)
 			}
 		}
 	}
+	return names
 }
 
 func selectsVirtualAddress(label *api.Label) bool {
