@@ -25,6 +25,9 @@ const (
 	// maxSwarmViews and maxSwarmViewBuilders bound that cache. Views of the same networks share their unchanged parts.
 	maxSwarmViews        = 512
 	maxSwarmViewBuilders = 256
+	// maxWorkerBuildCharge is the most of one build that the worker which requests it pays. A longer build, such as the first of a
+	// large view, serves all readers of its networks, and one worker's share would need half a minute to pay for it.
+	maxWorkerBuildCharge = 5 * time.Millisecond
 )
 
 // However many tasks read views, they get a tenth of a processor and 4 MiB/s of each manager. Beyond that, views become older.
@@ -35,7 +38,9 @@ var (
 
 // swarmViews builds and caches the views of the tasks that have ContainerSpec.SwarmApi.
 type swarmViews struct {
-	buildTime, sentBytes *fairshare.Rate[certificate.PublicKey]
+	// The key of buildTime is that of a worker, or the networks of a view.
+	buildTime *fairshare.Rate[any]
+	sentBytes *fairshare.Rate[certificate.PublicKey]
 
 	// mutex also limits the builds to one processor.
 	mutex sync.Mutex
@@ -51,7 +56,7 @@ type swarmViewKey struct {
 
 func newSwarmViews(monitor *fairshare.Monitor) *swarmViews {
 	return &swarmViews{
-		buildTime: fairshare.NewRate[certificate.PublicKey](monitor.NewResource("swarm_view_time"), swarmViewTimeLimits),
+		buildTime: fairshare.NewRate[any](monitor.NewResource("swarm_view_time"), swarmViewTimeLimits),
 		sentBytes: fairshare.NewRate[certificate.PublicKey](monitor.NewResource("swarm_view_bytes"), swarmViewByteLimits),
 		builders:  newExpiringCache[string, *query.SwarmViewBuilder](maxSwarmViewBuilders, time.Minute),
 		views:     newExpiringCache[swarmViewKey, *query.SwarmView](maxSwarmViews, swarmViewLifetime),
@@ -62,6 +67,21 @@ func (v *swarmViews) findView(networks []string, height uint64) *query.SwarmView
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
 	return v.views.getValue(swarmViewKey{strings.Join(networks, " "), height})
+}
+
+// runBuild calls build once the worker and the view of networks are within their shares, and charges them the time that it returns.
+func (v *swarmViews) runBuild(ctx context.Context, workerKey certificate.PublicKey, networks []string, build func() time.Duration) error {
+	viewKey := strings.Join(networks, " ")
+	if err := v.buildTime.ChargeAndWait(ctx, viewKey, 0); err != nil {
+		return err
+	}
+	return v.buildTime.Run(ctx, workerKey, func() float64 {
+		duration := build()
+		if duration > maxWorkerBuildCharge {
+			v.buildTime.Charge(viewKey, float64(duration-maxWorkerBuildCharge), time.Now())
+		}
+		return float64(min(duration, maxWorkerBuildCharge))
+	})
 }
 
 // buildView returns the view in source, the state at height, and the time that it took without the wait for other builds.
@@ -152,15 +172,14 @@ func (d *Dispatcher) getSwarmView(
 			return nil, 0, sourceErr
 		}
 	}
-	err := d.swarmViews.buildTime.Run(ctx, worker.stream.PeerKey(), func() float64 {
+	err := d.swarmViews.runBuild(ctx, worker.stream.PeerKey(), networks, func() (duration time.Duration) {
 		if !request.IsPinned {
 			// The other managers retain only recent states, so the height is chosen after the wait.
 			latest = d.config.States.GetLatest()
 			source, height = latest.State, latest.Checkpoint.Height
 		}
-		var duration time.Duration
 		view, duration = d.swarmViews.buildView(networks, height, source)
-		return float64(duration)
+		return duration
 	})
 	return view, height, err
 }
