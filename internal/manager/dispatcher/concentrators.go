@@ -87,8 +87,8 @@ func (d *Dispatcher) canUseConcentrators() bool {
 	return len(d.config.Concentrators) > 0 && committed != nil && !committed.State.IsBelowLevel5()
 }
 
-// referToConcentrators returns an error if the worker that has sent hello on its own connection must use a concentrator.
-func (d *Dispatcher) referToConcentrators(hello *streampb.Hello, welcome *streampb.Welcome) error {
+// referToConcentrators returns an error if the worker with key, which has sent hello on its own connection, must use a concentrator.
+func (d *Dispatcher) referToConcentrators(key certificate.PublicKey, hello *streampb.Hello, welcome *streampb.Welcome) error {
 	if !hello.SupportsConcentrators || !d.canUseConcentrators() {
 		return nil
 	}
@@ -97,7 +97,10 @@ func (d *Dispatcher) referToConcentrators(hello *streampb.Hello, welcome *stream
 		if d.directStreamCount.Load() < maxFallbackStreams {
 			return nil
 		}
-		d.trunks.recordRefusedFallback()
+		// Anyone can send a hello, and a degraded manager's witnesses evict nobody for missing it.
+		if _, err := d.findWorker(key); err == nil {
+			d.trunks.recordRefusedFallback()
+		}
 	}
 	welcome.IsReferral = true
 	return errors.New("the worker is referred to the concentrators")

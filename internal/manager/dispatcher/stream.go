@@ -79,7 +79,7 @@ func (d *Dispatcher) ServeWorker(ctx context.Context, stream *link.ServerStream)
 			return err
 		}
 		d.waitForSnapshot(ctx)
-		if err := d.referToConcentrators(hello, welcome); err != nil {
+		if err := d.referToConcentrators(stream.PeerKey(), hello, welcome); err != nil {
 			return err
 		}
 		return served.authorize()
