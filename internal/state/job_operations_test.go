@@ -126,3 +126,17 @@ func TestFaultyManagerRepeatsNoRunAfterARestore(t *testing.T) {
 	c.jumpTime(intervalMs / 2)
 	require.Len(t, c.getService("backup").JobStatus.Runs, 1)
 }
+
+func TestGenesisOfARestoreFailsAPendingRun(t *testing.T) {
+	c := newCluster(t)
+	c.applyOperations(buildScheduledJob("backup", 600_000), buildRunJob("backup"))
+	c.restoreWithGenesisLevel(t, FeatureLevel)
+	c.state = reloadState(t, c.state)
+	c.advanceTime(1000)
+	c.applyOperations(buildAddWorker("w1"))
+	c.advanceTime(1000)
+	require.Empty(t, c.listTaskIDs(0))
+	run := c.getService("backup").JobStatus.GetLastRun()
+	require.Equal(t, api.JobRunState_JOB_RUN_STATE_FAILED, run.State)
+	require.Contains(t, run.Message, "the old cluster may have run it")
+}

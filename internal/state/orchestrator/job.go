@@ -55,7 +55,7 @@ func (c *taskController) isRunningJob(t *store.Task) bool {
 // mayFinishJob reports whether t, which may be nil, is a running job that no other task replaces. Under the condition
 // on-failure, a worker that cannot run t loses it like any other task.
 func (c *taskController) mayFinishJob(t *store.Task) bool {
-	return c.isRunningJob(t) && (c.store.RunsJobAtMostOnce(c.store.FindService(t.Template.ServiceID)) || !c.isStranded(t))
+	return c.isRunningJob(t) && (c.store.RunsJobAtMostOnce(c.store.FindService(t.Template.ServiceID)) || c.store.IsRestoredJobTask(t) || !c.isStranded(t))
 }
 
 // isStranded reports whether the worker of t is evicted, or cannot start t.
@@ -157,6 +157,9 @@ func (c *taskController) applyJobOutcome(t *store.Task, outcome jobOutcome) {
 	switch {
 	case outcome == jobCompleted:
 		c.finishJob(s, t, &statepb.TaskStatusUpdate{})
+	case c.store.IsRestoredJobTask(t):
+		c.finishJob(s, t, &statepb.TaskStatusUpdate{ExitCode: interruptedExitCode, Message: fmt.Sprintf(
+			"the job was interrupted on worker %s; it is from the backup, and the old cluster may have run it since", w.Spec.GetName())})
 	case outcome == jobInterrupted && c.store.RunsJobAtMostOnce(s):
 		c.finishJob(s, t, &statepb.TaskStatusUpdate{ExitCode: interruptedExitCode, Message: fmt.Sprintf(
 			"the job was interrupted on worker %s and may have done any part of its work; the restart condition none does not run it again", w.Spec.GetName())})

@@ -103,7 +103,7 @@ func explainRunObstacle(s *store.Service) string {
 	switch {
 	case !s.IsGlobal() && s.Replicas == 0:
 		return "the job has 0 replicas"
-	case !s.IsScheduled() && (!s.HasOnlyFinishedSlots() || s.IsBetweenRuns() || s.Rollout.IsActive() && s.Rollout.Stage != store.StageMonitoring):
+	case !s.IsScheduled() && hasUnfinishedWork(s):
 		return "its tasks have not finished"
 	case s.IsScheduled() && last.IsActive() && s.Config.Spec.GetSchedule().Overlap == api.OverlapPolicy_OVERLAP_POLICY_FORBID && !isRunSuperseded(s):
 		return fmt.Sprintf("run %d is still active, and the overlap policy is forbid; with the policy replace, the next run stops it", last.Number)

@@ -152,12 +152,13 @@ func (o *Orchestrator) HasWork() bool {
 }
 
 // PrepareRestore adapts the state of a backup to a new cluster. It skips the task IDs that the old cluster may have
-// used after the backup, and keeps every assignment, so that no task restarts.
+// used after the backup, and keeps every running task assigned, so that none restarts.
 func (o *Orchestrator) PrepareRestore() {
 	o.store.TaskSequence += restoreSequenceStep
 	o.workers.beginRestoreRecovery()
 	o.volumes.beginRestore()
 	o.store.RecordRestore()
+	o.failJobsAtRestore()
 }
 
 // BeginCommand names the signer of the operations that follow, for the causes of their task changes.

@@ -30,7 +30,7 @@ func (o *Orchestrator) planRestart(s *store.Service, t *store.Task, previous *st
 	maxAttempts := spec.GetMaxAttempts(s.Config.Spec)
 	if condition := policy.GetCondition(); condition == api.RestartCondition_RESTART_CONDITION_NONE ||
 		condition == api.RestartCondition_RESTART_CONDITION_ON_FAILURE && exitCode == 0 ||
-		maxAttempts != 0 && next.WindowAttempts >= maxAttempts {
+		maxAttempts != 0 && next.WindowAttempts >= maxAttempts || o.store.IsRestoredJobTask(t) {
 		return &next, store.PhaseFinished
 	}
 	next.DueClockMs = o.store.ClockMs + taskspec.ComputeBackoffMs(spec.GetRestartDelayMs(policy), next.ConsecutiveExits)

@@ -78,9 +78,10 @@ func (q *Reader) ListStoppingTasks(index uint32) iter.Seq2[uint64, uint64] {
 }
 
 // ListStartedTasks returns, in order, the IDs above afterID of the assigned tasks of a worker whose start is confirmed.
+// It includes those of a job that the old cluster of a restore may have started.
 func (q *Reader) ListStartedTasks(index uint32, afterID uint64) (ids []uint64) {
 	for t := range q.store.Workers.Get(index).Tasks.All() {
-		if t.ID > afterID && t.Started && !t.IsStopping() {
+		if t.ID > afterID && (t.Started || q.store.IsRestoredJobTask(t)) && !t.IsStopping() {
 			ids = append(ids, t.ID)
 		}
 	}

@@ -44,6 +44,12 @@ func (st *Store) RecordTimeAfterRestore() {
 // IsRestoreTimeUnknown reports whether cluster time may still be earlier than the restore of the cluster.
 func (st *Store) IsRestoreTimeUnknown() bool { return st.Jobs.RestoredAtMs == unknownRestoreTime }
 
+// IsRestoredJobTask reports whether t is a task of a job that the old cluster of a restore has created. That cluster may have
+// run t to its end, and its successors too. The ID of a restore is the task sequence at which the restored cluster began.
+func (st *Store) IsRestoredJobTask(t *Task) bool {
+	return GetTaskSequence(t.ID) < st.Catalog.lastRestoreID && st.IsJobTask(t)
+}
+
 // FindDueJob returns the job that has needed a turn for the longest time.
 func (st *Store) FindDueJob() (serviceIndex uint32, found bool) {
 	key, _, found := st.Jobs.due.Min()

@@ -11,15 +11,16 @@ import (
 
 // IsJobTask reports whether the rules for jobs apply to t. A held task has done no work.
 func (st *Store) IsJobTask(t *Task) bool {
-	return !t.Held && st.isJob(st.FindService(t.Template.ServiceID))
+	return !t.Held && st.IsJob(st.FindService(t.Template.ServiceID))
 }
 
 // RunsJobAtMostOnce reports whether s is a job that starts no second task in a slot, whatever has happened to the first.
 func (st *Store) RunsJobAtMostOnce(s *Service) bool {
-	return st.isJob(s) && s.Config.Spec.GetRestart().GetCondition() == api.RestartCondition_RESTART_CONDITION_NONE
+	return st.IsJob(s) && s.Config.Spec.GetRestart().GetCondition() == api.RestartCondition_RESTART_CONDITION_NONE
 }
 
-func (st *Store) isJob(s *Service) bool { return !st.IsBelowLevel5() && s.Config.Spec.GetJob() }
+// IsJob reports whether the rules for jobs apply to s.
+func (st *Store) IsJob(s *Service) bool { return !st.IsBelowLevel5() && s.Config.Spec.GetJob() }
 
 // reservesForStoppingTasks reports whether a task keeps its CPU and memory until its exit is confirmed.
 func (st *Store) reservesForStoppingTasks() bool { return !st.IsBelowLevel5() }

@@ -71,6 +71,7 @@ var transitions = []struct {
 	{[]Phase{PhaseUnplaced}, []Phase{PhaseVacant}, "the worker, the revision or the location of the data has changed"},
 	{[]Phase{PhaseAwaitingExit}, []Phase{PhaseVacant}, "the exit is confirmed, or no longer awaited"},
 	{[]Phase{PhaseAwaitingExit}, []Phase{PhaseFinished}, "a stopped job has completed, or may not run again"},
+	{append([]Phase{PhaseDelayed}, placeablePhases...), []Phase{PhaseFinished}, "a restore fails the replica of a job"},
 
 	{[]Phase{PhaseStarting}, []Phase{PhaseSteady}, "the task is ready, or nothing waits for it any more"},
 	{[]Phase{PhaseSteady}, []Phase{PhaseStarting}, "a rollout takes the slot, and keeps or replaces its task at once"},
