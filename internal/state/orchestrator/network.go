@@ -70,13 +70,22 @@ func (o *Orchestrator) checkAgentsReadRoutesOnDemand() error {
 	return nil
 }
 
-// leaveOutgrownFullMesh begins the change of a large fleet to routes on demand.
+// leaveOutgrownFullMesh begins the change of a large fleet to routes on demand, if that takes no host away from the tasks.
 func (o *Orchestrator) leaveOutgrownFullMesh() {
-	if !o.store.HasOutgrownFullMesh() {
+	if !o.store.HasOutgrownFullMesh() || !o.store.FillsAddressRanges() {
 		return
 	}
 	o.store.BeginRouteScan()
 	o.effects.emitEvent("network.routes-on-demand", "", stable.Sprintf("the cluster has more than %d container workers", store.MaxFullMeshWorkers))
+}
+
+// reportOutgrownFullMesh follows the join of a container worker. It asks for the change that leaveOutgrownFullMesh has not made, once
+// for each store.MaxFullMeshWorkers.
+func (o *Orchestrator) reportOutgrownFullMesh() {
+	if o.store.HasOutgrownFullMesh() && o.store.WorkerSets.CountContainerWorkers()%store.MaxFullMeshWorkers == 1 {
+		o.effects.emitEvent("network.full-mesh-outgrown", "", stable.Sprintf("the cluster has more than %d container workers; "+
+			"if tasks need no outside host in %s, run 'quorate network update --routes on-demand'", store.MaxFullMeshWorkers, o.store.Network.AddressRange.FormatPrefix()))
+	}
 }
 
 // checkRangeChange ensures that every task's address stays in one of two disjoint ranges.

@@ -114,6 +114,29 @@ func TestLargeFleetKeepsItsFullMeshWhileAnAgentIsOutdated(t *testing.T) {
 	}
 }
 
+func TestJoinKeepsTheFullMeshWhileTheAddressRangeCanHaveOtherHosts(t *testing.T) {
+	for _, test := range []struct {
+		name               string
+		addressRange       *api.AddressRange
+		processWorkerCount int
+	}{
+		{"subnets beyond the fleet", &api.AddressRange{Address: 10 << 24, PrefixLength: 8}, 0},
+		{"subnet of a process worker", nil, 1},
+	} {
+		s := newSimulation(t)
+		s.checked = false
+		s.runBlock(func(o *Orchestrator) {
+			s.requireNoError(o.UpdateNetwork(&api.UpdateNetwork{AddressRange: test.addressRange}))
+		})
+		s.addWorkers(0, test.processWorkerCount, nil)
+		s.addWorkers(test.processWorkerCount, store.MaxFullMeshWorkers+1, func(_ int, worker *api.WorkerSpec) { worker.Runtime = api.Runtime_RUNTIME_CONTAINER })
+		s.require(!s.fleet.store.HasChosenRoutesOnDemand(), "%s: a join has begun the change", test.name)
+		s.require(s.hasEvent("network.full-mesh-outgrown"), "%s: no event asks for the change", test.name)
+		s.requireNoError(s.enableRoutesOnDemand())
+		s.require(s.fleet.store.HasChosenRoutesOnDemand(), "%s: the command has not begun the change", test.name)
+	}
+}
+
 func TestChangeToRoutesOnDemandSpansBlocksAndKeepsTheFullMeshUntilItsEnd(t *testing.T) {
 	const workerCount, replicaCount = 12, 3600
 	s := newContainerSimulation(t, workerCount)

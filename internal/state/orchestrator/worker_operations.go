@@ -38,7 +38,9 @@ func (o *Orchestrator) AddWorker(commandID certificate.Hash, workerSpec *api.Wor
 		Spec: workerSpec, ReconcileCause: o.acceptCommand(commandID), Relabeled: true, HasIndexMAC: o.store.NeedsIndexMAC(workerSpec),
 	})
 	o.work.foregroundWorkers = append(o.work.foregroundWorkers, index)
-	o.leaveOutgrownFullMesh()
+	if o.leaveOutgrownFullMesh(); workerSpec.GetRuntime() == api.Runtime_RUNTIME_CONTAINER {
+		o.reportOutgrownFullMesh()
+	}
 	// The key of a removed worker can return once the cluster has forgotten its removal.
 	o.store.Block.HasAffinityChange = true
 	return index, nil

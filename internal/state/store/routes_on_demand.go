@@ -5,6 +5,7 @@ import (
 	"cmp"
 
 	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/internal/state/spec"
 	"github.com/quorate/quorate/internal/wire/directory"
 	"github.com/quorate/quorate/internal/wire/workerpb"
 )
@@ -13,7 +14,7 @@ import (
 // its own, and directory.RoutesScope has only the settings. Neither a worker's failure nor a change of the settings changes
 // a route, because either would rewrite the endpoints of many workers in one block.
 
-// MaxFullMeshWorkers is the number of container workers above which a cluster changes to routes on demand. In smaller fleets,
+// MaxFullMeshWorkers is the number of container workers above which a cluster needs routes on demand. In smaller fleets,
 // a worker's endpoints can be on most other workers anyway (journal/routes-on-demand.md).
 const MaxFullMeshWorkers = 4096
 
@@ -24,6 +25,22 @@ func (st *Store) HasRoutesOnDemand() bool { return st.Network.GetHasRoutesOnDema
 func (st *Store) HasOutgrownFullMesh() bool {
 	return !st.HasChosenRoutesOnDemand() && !st.IsBelowLevel5() && st.WorkerSets.outdatedAgentCount == 0 &&
 		st.Network.GetTunnel() != api.TunnelKind_TUNNEL_KIND_UNSPECIFIED && st.WorkerSets.CountContainerWorkers() > MaxFullMeshWorkers
+}
+
+// FillsAddressRanges reports whether every subnet of the current and the previous address range belongs to a container worker.
+// Routes on demand capture those ranges as a whole, and a full mesh only such subnets, so tasks then lose no host by the change.
+func (st *Store) FillsAddressRanges() bool {
+	workers, _ := st.WorkerSets.ByTerm.Get(spec.ContainerTerm)
+	subnetCount := max(directory.CountSubnets(st.Network.GetAddressRange()), directory.CountSubnets(st.Network.GetPreviousAddressRange()))
+	if workers.Count() < int(subnetCount) {
+		return false
+	}
+	for index := range subnetCount {
+		if !workers.Has(index) {
+			return false
+		}
+	}
+	return true
 }
 
 func (st *Store) publishSettings() {

@@ -79,7 +79,7 @@ func newNetworkUpdateCommand(a *app.App) *cobra.Command {
 		"",
 		"wireguard, or vxlan, which is faster and neither encrypts nor authenticates",
 	)
-	command.Flags().StringVar(&routes, "routes", "", "on-demand, which is permanent, and automatic above 4,096 container workers")
+	command.Flags().StringVar(&routes, "routes", "", "on-demand, for more than 4,096 container workers; it is permanent, and tasks then reach no outside host in the address range")
 	return command
 }
 
