@@ -73,7 +73,7 @@ func (s *State) migrateLevel2Access(request *request) {
 	}
 	admission := specAdmission{state: s, request: request}
 	for _, name := range s.Fleet().ListServiceNames() {
-		s.grantUsedPermissions(request, name)
+		s.grantUsedPermissions(request, name, level4PermissionRules)
 		current, _, _ := s.Fleet().GetServiceValues(name)
 		admission.restrictAutomaticRollback(current)
 	}
@@ -123,10 +123,10 @@ func findUncoveredKey[V any](scope spec.Scope, rows iter.Seq2[string, V]) (name 
 	return "", false
 }
 
-// grantUsedPermissions lets a service keep the settings that need a grant from level 3 on. MaxGrants does not apply.
-func (s *State) grantUsedPermissions(request *request, service string) {
+// grantUsedPermissions lets a service keep the settings that need a grant under rules. MaxGrants does not apply.
+func (s *State) grantUsedPermissions(request *request, service string, rules permissionRules) {
 	grant, _ := s.grants.Get(service)
-	missing := level4PermissionRules.listUncovered(s.Fleet(), service, grant.GetPermissions())
+	missing := rules.listUncovered(s.Fleet(), service, grant.GetPermissions())
 	if len(missing) == 0 {
 		return
 	}

@@ -40,6 +40,9 @@ func (s *State) migrateLevel4Grants(request *request) {
 		s.grants.Set(conversion.grant.Service, conversion.grant)
 		request.addEvent(eventClassAccess, "grant.update", conversion.grant.Service, conversion.describe())
 	}
+	for _, name := range s.Fleet().ListServiceNames() {
+		s.grantUsedPermissions(request, name, currentPermissionRules)
+	}
 }
 
 // listGrantWarnings describes what migrateLevel4Grants would change.

@@ -7,7 +7,9 @@ import (
 	"github.com/quorate/quorate/api"
 )
 
-// At feature levels 3 and 4, bind-read-only: covers a read-only mount of any path.
+// At feature levels 3 and 4, bind-read-only: covers a read-only mount of any path, and the port of concentrators needs no grant.
+
+var concentratorPortPermissions = []string{permissionPort + "7410/tcp", permissionPort + "7410/udp"}
 
 var level4PermissionKinds = slices.Concat(level2PermissionKinds, []string{permissionSysctl, permissionUlimit, permissionPort, permissionLongStop})
 
@@ -30,7 +32,8 @@ func normalizeLevel4Permission(permission string) (string, error) {
 
 // ListMissingPermissionsAtLevel4 is ListMissingPermissions for the kinds of permission that feature levels 3 and 4 have.
 func ListMissingPermissionsAtLevel4(task *api.TaskSpec, granted []string) []string {
-	return listMissingPermissions(task, granted, func(string) string { return permissionBindReadOnly })
+	missing := listMissingPermissions(task, granted, func(string) string { return permissionBindReadOnly })
+	return slices.DeleteFunc(missing, func(permission string) bool { return slices.Contains(concentratorPortPermissions, permission) })
 }
 
 // ConvertLevel4Permissions returns the permissions of feature level 5 that cover the same specs as the normalized granted,

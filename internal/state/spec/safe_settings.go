@@ -31,8 +31,8 @@ var reservedPorts = []struct{ first, last uint32 }{
 	{1, 79}, {81, 442}, {444, 1023},
 	// Docker Engine.
 	{2375, 2377},
-	// Managers and workers, then the gateway and the dashboard.
-	{7400, 7409}, {7480, 7481},
+	// Managers, workers and concentrators, then the gateway and the dashboard.
+	{7400, 7410}, {7480, 7481},
 }
 
 func isSafeUlimit(limit *api.Ulimit) bool {
