@@ -170,13 +170,19 @@ func measureShare(amount, deficit store.Amount) (share int64) {
 }
 
 // takesLastReadyTask reports whether a service with the priority normal would have no ready task without candidate and the victims.
+// Until a promotion, canaries do not stand in for the tasks of the oldest revision, because their spec may yet fail.
 func (p *PreemptionPlan) takesLastReadyTask(candidate Victim) bool {
 	if candidate.rank != store.RankNormal || !candidate.Task.IsServing() {
 		return false
 	}
-	remaining := int(candidate.Service.Tasks.Running)
+	s := candidate.Service
+	isCounted := func(*store.Template) bool { return true }
+	if s.Rollout.Canaries != 0 && len(s.Config.Retained) > 0 && candidate.Task.Template.RunsLike(s.Config.Retained[0].Template) {
+		isCounted = candidate.Task.Template.RunsLike
+	}
+	remaining := s.CountRunningTasks(isCounted)
 	for _, victim := range p.Victims {
-		remaining -= store.CountIf(victim.Service == candidate.Service && victim.Task.IsServing())
+		remaining -= store.CountIf(victim.Service == s && victim.Task.IsServing() && isCounted(victim.Task.Template))
 	}
 	return remaining <= 1
 }

@@ -104,9 +104,14 @@ func (s *Service) GetPendingCount() uint32 {
 func (s *Service) GetCompletedCount() uint32 { return s.PhaseCounts[PhaseFinished] - s.FailedCount }
 
 // GetUpdatedCount returns the number of running tasks that have the current task spec.
-func (s *Service) GetUpdatedCount() (count uint32) {
+func (s *Service) GetUpdatedCount() uint32 {
+	return uint32(s.CountRunningTasks(func(used *Template) bool { return used.RunsLike(s.Config.Template) }))
+}
+
+// CountRunningTasks returns the part of s.Tasks.Running whose templates satisfy isCounted.
+func (s *Service) CountRunningTasks(isCounted func(*Template) bool) (count int) {
 	for _, use := range s.Uses {
-		count += uint32(int(use.running) * CountIf(use.Template.RunsLike(s.Config.Template)))
+		count += int(use.running) * CountIf(isCounted(use.Template))
 	}
 	return count
 }
