@@ -221,6 +221,9 @@ type Command struct {
 	Operations           []*Operation `protobuf:"bytes,8,rep,name=operations,proto3" json:"operations,omitempty"`
 	// From feature level 4.
 	Preconditions *Preconditions `protobuf:"bytes,9,opt,name=preconditions,proto3" json:"preconditions,omitempty"`
+	// When the command was signed, by the managers' clocks. A schedule that the command begins has no earlier instant, even if
+	// cluster time lags after an outage. If it is 0, deadline_at_ms has that role. From feature level 5.
+	SignedAtMs    int64 `protobuf:"varint,10,opt,name=signed_at_ms,json=signedAtMs,proto3" json:"signed_at_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -316,6 +319,13 @@ func (x *Command) GetPreconditions() *Preconditions {
 		return x.Preconditions
 	}
 	return nil
+}
+
+func (x *Command) GetSignedAtMs() int64 {
+	if x != nil {
+		return x.SignedAtMs
+	}
+	return 0
 }
 
 // Preconditions describes the objects from which a client has derived the operations of a command. The command is
@@ -4173,7 +4183,7 @@ const file_api_command_proto_rawDesc = "" +
 	"quorate.v1\x1a\x15api/certificate.proto\x1a\x0eapi/exec.proto\x1a\rapi/job.proto\x1a\x11api/network.proto\x1a\x0eapi/spec.proto\x1a\x10api/volume.proto\"G\n" +
 	"\rSignedCommand\x12\x18\n" +
 	"\acommand\x18\x01 \x01(\fR\acommand\x12\x1c\n" +
-	"\tsignature\x18\x02 \x01(\fR\tsignature\"\x88\x03\n" +
+	"\tsignature\x18\x02 \x01(\fR\tsignature\"\xaa\x03\n" +
 	"\aCommand\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\fR\tclusterId\x12\x1d\n" +
@@ -4188,7 +4198,10 @@ const file_api_command_proto_rawDesc = "" +
 	"\n" +
 	"operations\x18\b \x03(\v2\x15.quorate.v1.OperationR\n" +
 	"operations\x12?\n" +
-	"\rpreconditions\x18\t \x01(\v2\x19.quorate.v1.PreconditionsR\rpreconditions\"\x96\x02\n" +
+	"\rpreconditions\x18\t \x01(\v2\x19.quorate.v1.PreconditionsR\rpreconditions\x12 \n" +
+	"\fsigned_at_ms\x18\n" +
+	" \x01(\x03R\n" +
+	"signedAtMs\"\x96\x02\n" +
 	"\rPreconditions\x127\n" +
 	"\bservices\x18\x01 \x03(\v2\x1b.quorate.v1.ServiceRevisionR\bservices\x122\n" +
 	"\asecrets\x18\x02 \x03(\v2\x18.quorate.v1.ObjectDigestR\asecrets\x126\n" +

@@ -55,6 +55,7 @@ func (m *Command) CloneVT() *Command {
 	r.AcknowledgedSequence = m.AcknowledgedSequence
 	r.DeadlineAtMs = m.DeadlineAtMs
 	r.Preconditions = m.Preconditions.CloneVT()
+	r.SignedAtMs = m.SignedAtMs
 	if rhs := m.ClusterId; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1817,6 +1818,9 @@ func (this *Command) EqualVT(that *Command) bool {
 		}
 	}
 	if !this.Preconditions.EqualVT(that.Preconditions) {
+		return false
+	}
+	if this.SignedAtMs != that.SignedAtMs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -4897,6 +4901,11 @@ func (m *Command) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.SignedAtMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SignedAtMs))
+		i--
+		dAtA[i] = 0x50
 	}
 	if m.Preconditions != nil {
 		size, err := m.Preconditions.MarshalToSizedBufferVT(dAtA[:i])
@@ -8902,6 +8911,9 @@ func (m *Command) SizeVT() (n int) {
 		l = m.Preconditions.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.SignedAtMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SignedAtMs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -11033,6 +11045,25 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SignedAtMs", wireType)
+			}
+			m.SignedAtMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SignedAtMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

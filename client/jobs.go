@@ -38,3 +38,9 @@ func (c *Client) ResumeJob(ctx context.Context, name string) Outcome {
 func (c *Client) RestartTask(ctx context.Context, service string, taskID uint64) Outcome {
 	return c.Execute(ctx, &api.Operation{Kind: &api.Operation_RestartTask{RestartTask: &api.RestartTask{Service: service, TaskId: taskID}}})
 }
+
+// hasSchedule reports whether operation states or resumes a schedule. Such an operation needs feature level 5, so its command can
+// have signed_at_ms, which earlier levels reject.
+func hasSchedule(operation *api.Operation) bool {
+	return operation.GetResumeJob() != nil || operation.GetDeployService().GetSpec().GetSchedule() != nil
+}

@@ -4,7 +4,10 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
+
+	"github.com/samber/lo"
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
@@ -199,6 +202,7 @@ func (c *Client) sequenceCommand(pending *Pending, clockMs int64, now time.Time)
 		DeadlineAtMs:         min(clockMs+c.commandLifetime.Milliseconds(), o.sessionExpiresAtMs),
 		Operations:           pending.content.Operations,
 		Preconditions:        pending.content.Preconditions,
+		SignedAtMs:           lo.Ternary(slices.ContainsFunc(pending.content.Operations, hasSchedule), clockMs, 0),
 	})
 	pending.id, pending.size, pending.epoch = certificate.HashCommand(encoded), len(encoded), c.epoch.trust.Current().Epoch()
 	o.inFlight[pending.id] = pending

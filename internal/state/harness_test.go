@@ -218,6 +218,7 @@ type session struct {
 	sequence     uint64
 	acknowledged uint64
 	deadlineAtMs int64
+	signedAtMs   int64
 }
 
 func (c *cluster) openSession(keyName string) *session {
@@ -230,7 +231,7 @@ func (s *session) buildCommand(operations ...*api.Operation) *Command {
 	clusterID := s.cluster.state.ClusterID()
 	command, err := DecodeCommand(clusterID, &api.SignedCommand{Command: api.Encode(&api.Command{
 		ClusterId: clusterID[:], SignerKey: s.signerKey, SessionId: s.id, SessionExpiresAtMs: s.expiresAtMs,
-		Sequence: s.sequence, AcknowledgedSequence: s.acknowledged, DeadlineAtMs: s.deadlineAtMs, Operations: operations,
+		Sequence: s.sequence, AcknowledgedSequence: s.acknowledged, DeadlineAtMs: s.deadlineAtMs, SignedAtMs: s.signedAtMs, Operations: operations,
 	})})
 	if err != nil {
 		s.cluster.t.Fatal(err)

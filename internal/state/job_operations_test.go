@@ -59,6 +59,45 @@ func TestFaultyManagerStartsNoExtraRun(t *testing.T) {
 	}
 }
 
+func TestScheduleHasNoInstantBeforeTheCommandThatBeginsIt(t *testing.T) {
+	const intervalMs, outageMs = 600_000, 900_000
+	rollback := &api.Operation{Kind: &api.Operation_RollbackService{RollbackService: &api.RollbackService{Name: "backup"}}}
+	job, rareJob := buildScheduledJob("backup", intervalMs), buildScheduledJob("backup", 24*hourMs)
+	for name, test := range map[string]struct {
+		before           []*api.Operation
+		operation        *api.Operation
+		hasOnlyDeadline  bool
+		expectedRunCount int
+	}{
+		"create":                       {operation: job},
+		"resume":                       {before: []*api.Operation{job, buildSuspendJob("backup")}, operation: buildResumeJob("backup")},
+		"another calendar":             {before: []*api.Operation{rareJob}, operation: job},
+		"rollback":                     {before: []*api.Operation{job, rareJob}, operation: rollback, hasOnlyDeadline: true},
+		"the same calendar catches up": {before: []*api.Operation{job}, operation: buildScheduledJob("backup", intervalMs, "key"), expectedRunCount: 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t)
+			c.clockMs += 24*hourMs - c.clockMs%(24*hourMs)
+			c.executeBlock(c.buildReports(nil, 0, 1, 2))
+			c.applyOperations(buildAddWorker("w1"), c.buildPutSecret("key", "value"))
+			for _, operation := range test.before {
+				c.applyOperations(operation)
+			}
+			c.clockMs += outageMs
+			operator := c.openSession("root")
+			if operator.deadlineAtMs = c.clockMs + 60_000; !test.hasOnlyDeadline {
+				operator.signedAtMs = c.clockMs
+			}
+			// The first block after the outage has no reports.
+			require.Equal(t, codeApplied, c.executeBlock(nil, operator.buildCommand(test.operation)).Results[0].Code)
+			c.executeBlock(c.buildReports(nil, 0, 1, 2))
+			status := c.getService("backup").JobStatus
+			require.Len(t, status.Runs, test.expectedRunCount)
+			require.Equal(t, c.clockMs-outageMs+2*intervalMs, status.NextRunAtMs)
+		})
+	}
+}
+
 func TestJobOperationsNeedTheRightsOfADeploy(t *testing.T) {
 	const denied = api.ResultCode_RESULT_CODE_PERMISSION_DENIED
 	c := newCluster(t)

@@ -50,7 +50,7 @@ func (o *Orchestrator) setSuspension(name string, isSuspended bool) error {
 	s = o.store.EditService(s.GetIndex())
 	status := editJob(s).Status
 	if status.IsSuspended, status.NextRunAtMs = isSuspended, 0; !isSuspended {
-		status.NextRunAtMs = calendar.FindNext(s.Config.Spec.GetSchedule().Calendar, o.store.TimeMs)
+		status.NextRunAtMs = o.revisions.findFirstInstant(s.Config.Spec.GetSchedule())
 	}
 	return nil
 }
@@ -78,7 +78,16 @@ func checkJobChange(existing *store.Service, next *api.ServiceSpec) error {
 // beginSchedule makes s, which has no active run, wait for the next instant of schedule.
 func (c *revisionController) beginSchedule(s *store.Service, schedule *api.JobSchedule, cause *api.Cause) {
 	job := editJob(s)
-	job.Cause, job.Status.NextRunAtMs = cause, calendar.FindNext(schedule.Calendar, c.store.TimeMs)
+	job.Cause, job.Status.NextRunAtMs = cause, c.findFirstInstant(schedule)
+}
+
+// SetCommandTime states a time that is not before the signing of the command whose operations follow.
+func (o *Orchestrator) SetCommandTime(timeMs int64) { o.work.commandTimeMs = timeMs }
+
+// findFirstInstant returns the first instant of schedule after the executing command. Cluster time alone is no lower bound:
+// the first blocks after an outage still have the time of its start.
+func (c *revisionController) findFirstInstant(schedule *api.JobSchedule) int64 {
+	return calendar.FindNext(schedule.Calendar, max(c.store.TimeMs, c.work.commandTimeMs))
 }
 
 // applySchedule completes next, the config that replaces that of s and has a schedule. Such a job has no rollouts, so it keeps
@@ -90,9 +99,9 @@ func (c *revisionController) applySchedule(s *store.Service, next *store.Service
 		resetSlotProgress(c.store, s, next, cause)
 		return
 	}
-	if s.Job.Status.NextRunAtMs > c.store.TimeMs {
+	if s.Job.Status.NextRunAtMs > c.store.TimeMs && !schedule.Calendar.EqualVT(s.Config.Spec.GetSchedule().Calendar) {
 		// An instant that is due waits for applyDueInstants, so that a deploy in the same block does not drop it.
-		editJob(s).Status.NextRunAtMs = calendar.FindNext(schedule.Calendar, c.store.TimeMs)
+		editJob(s).Status.NextRunAtMs = c.findFirstInstant(schedule)
 	}
 	if next.Fallback = nil; s.IsBetweenRuns() {
 		next.Retained, s.Scan = nil, store.Scan{}

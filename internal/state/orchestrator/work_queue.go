@@ -10,6 +10,8 @@ type workQueue struct {
 	store        *store.Store
 	budget       *budget
 	commandCount int
+	// commandTimeMs is the argument of the last SetCommandTime.
+	commandTimeMs int64
 	// limit is the cost of the block at which the current step must return.
 	limit int
 	// initialQueueSequence is the sequence number of the backlog at the start of the block.
