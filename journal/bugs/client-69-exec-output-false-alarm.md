@@ -1,4 +1,4 @@
-# CLIENT-69: after a pause of the agent, `task exec` failed although its output was complete
+# CLIENT-69: after a pause of the agent, `task exec` failed although its output was complete (partly fixed)
 
 Found in the trial of the fix for [CLIENT-63](client-63-exec-output-after-a-pause.md) (by a model), before any release.
 
@@ -12,4 +12,5 @@ Found in the trial of the fix for [CLIENT-63](client-63-exec-output-after-a-paus
 
 **Test.** `TestPauseOfTheAgentLeavesTheOutputOfACommandComplete`.
 
-**Cost.** The rule of CLIENT-63 remains in the relay, for a pause of the relay itself or of the whole machine. The engine does not say whether it has discarded output, so that error can still be a false alarm.
+**What remains.** The rule of CLIENT-63 remains in the relay, for a pause of the relay itself or of the whole machine. The engine does not say whether it has discarded output, so that error can still be a false alarm
+(`TestCompleteOutputAfterAPauseOfTheRelayIsNoError`, which is expected to fail).

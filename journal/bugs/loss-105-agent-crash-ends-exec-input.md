@@ -1,4 +1,4 @@
-# LOSS-105: a crash of the agent ended the input of `task exec` like the end of a file
+# LOSS-105: a crash of the agent ended the input of `task exec` like the end of a file (partly fixed)
 
 Found by the feature's author (a model), before any release.
 
@@ -15,4 +15,7 @@ A wrapper in the container that expects an end marker was not built: it needs a 
 
 **Test.** `TestCrashOfTheAgentDoesNotEndTheInputOfACommand`, `TestRelayKeepsTheConnectionOpenWithoutTheAgent`, `TestDeathOfTheRelayIsAnErrorAndLeavesTheInputOpen`.
 
-**Cost.** One process for each session, and one more copy of its output. A kill of the agent and the relay together, as of their whole control group, still ends the input. The packaged unit kills only the agent.
+**Cost.** One process for each session, and one more copy of its output.
+
+**What remains.** A kill of the agent and the relay together, as of their whole control group, still ends the input (`TestKillOfTheAgentAndTheRelayLeavesTheInputOpen`, which is expected to fail).
+The packaged unit kills only the agent. A stop or a kill of Docker Engine 20.10 with live restore did not end the input, in one trial of each.

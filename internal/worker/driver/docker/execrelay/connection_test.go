@@ -1,6 +1,7 @@
 package execrelay
 
 import (
+	"errors"
 	"io"
 	"net"
 	"os"
@@ -9,6 +10,8 @@ import (
 
 	"github.com/samber/lo"
 	"github.com/stretchr/testify/require"
+
+	"github.com/quorate/quorate/internal/verify/knownissue"
 )
 
 // startRelay returns both ends of a connection with a relay.
@@ -55,4 +58,16 @@ func TestDeathOfTheRelayIsAnErrorAndLeavesTheInputOpen(t *testing.T) {
 	require.ErrorContains(t, err, "exec-relay: signal: killed")
 	_, err = io.WriteString(connection, "input")
 	require.NoError(t, err)
+}
+
+func TestKillOfTheAgentAndTheRelayLeavesTheInputOpen(t *testing.T) {
+	connection, engine := startRelay(t)
+	lo.Must(io.WriteString(connection, "partial"))
+	require.NoError(t, connection.Close())
+	connection.Kill()
+	var violation error
+	if _, err := io.ReadAll(engine); err == nil {
+		violation = errors.New("the engine reads a normal end of the input without CloseWrite")
+	}
+	knownissue.ExpectFailure(t, "LOSS-105", violation)
 }

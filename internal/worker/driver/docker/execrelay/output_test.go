@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/quorate/quorate/internal/verify/knownissue"
 )
 
 func TestExecOutputIsDrainedOnlyAfterTheExit(t *testing.T) {
@@ -69,4 +71,9 @@ func TestSlowReaderAndPauseBeforeTheExitLeaveExecOutputComplete(t *testing.T) {
 		require.NoError(t, err)
 		require.NoError(t, output.checkComplete())
 	})
+}
+
+func TestCompleteOutputAfterAPauseOfTheRelayIsNoError(t *testing.T) {
+	source := &execOutput{source: strings.NewReader(strings.Repeat("x", 2*maxLateBytes)), runningAt: time.Now().Add(-engineDrainTimeout)}
+	knownissue.ExpectFailure(t, "CLIENT-69", copyOutput(io.Discard, source))
 }
