@@ -8,6 +8,8 @@ Found by an independent tester (a model).
 
 **Cause.** `updated_tasks` compares task specs, and the warning took it for the number of canaries.
 
-**Fix.** If that count is not below the replica count, the warning says only that the update awaits its promotion. The event `rollout.awaiting-promotion` still has the count.
+**Fix.** If that count is not below the replica count, the warning says only that the update awaits its promotion. The event `rollout.awaiting-promotion` had the same count, and now has none.
 
-**Test.** `TestWarningOfAPromotionCountsReplicasOnlyIfSomeAreOutdated`.
+**Rejected.** Counting the slots of the current revision for the event gave 0 of 10 after a change of the placement that all tasks satisfied.
+
+**Tests.** `TestWarningOfAPromotionCountsReplicasOnlyIfSomeAreOutdated` and `TestEventOfAnAwaitedPromotionDoesNotCountAllReplicasAsUpdated`.

@@ -165,8 +165,7 @@ func lacksTriedCanary(s *store.Service) bool {
 // awaitPromotion takes the place of completeRollout during the canary stage.
 func (c *rolloutController) awaitPromotion(s *store.Service) {
 	s.Rollout.AwaitsPromotion = true
-	c.effects.emitEvent("rollout.awaiting-promotion", s.GetName(),
-		fmt.Sprintf("revision %d runs in %d of %d replicas", s.Config.Number, s.GetUpdatedCount(), s.GetDesiredCount()))
+	c.effects.emitEvent("rollout.awaiting-promotion", s.GetName(), fmt.Sprintf("the update to revision %d awaits its promotion", s.Config.Number))
 }
 
 // selectCanaryStageRemoval returns the slot that a scale-down removes first: a canary other than excluded if there are too many for

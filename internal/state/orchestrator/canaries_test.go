@@ -86,6 +86,16 @@ func TestOnlyAPromotionContinuesAnUpdateBeyondItsCanaries(t *testing.T) {
 	}
 }
 
+// A change of the placement leaves the task specs equal, so all replicas count as updated before the promotion.
+func TestEventOfAnAwaitedPromotionDoesNotCountAllReplicasAsUpdated(t *testing.T) {
+	s, service := newRolloutSimulation(t, 10, &api.UpdatePolicy{Canaries: 2})
+	service.Placement = &api.Placement{Constraints: []string{"node.region!=absent"}}
+	s.deployService(service)
+	s.requireSettledImages(awaitingPromotion, map[string]int{"v1": 10})
+	index := slices.IndexFunc(s.events, func(event Event) bool { return event.Action == "rollout.awaiting-promotion" })
+	s.require(index >= 0 && s.events[index].Message == "the update to revision 2 awaits its promotion", "events: %v", s.events)
+}
+
 func TestPromotionNeedsTheRevisionAndReadyCanaries(t *testing.T) {
 	s, service := newCanarySimulation(t, &api.UpdatePolicy{})
 	stale := referToUpdate(s.fleet, "web")
