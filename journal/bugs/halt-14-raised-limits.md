@@ -19,4 +19,4 @@ the real delay. Bulk commands no longer fill an honest leader's window ([HALT-23
 The test that was expected to fail asked a quiet follower to tolerate 200 ms, which contradicts the replacement of a stopped leader within 150 ms. It now has two parts: one round trip is always
 tolerated, and 200 ms once other links have had two such delays.
 
-**Cost.** After recurring delays, a crashed leader is replaced later, by twice their length.
+**Cost.** After recurring delays, a crashed leader is replaced later, by twice their length. After 30 stalled terms of two honest leaders, a faulty one [may stall for 3.1 s](../removed-tests.md).

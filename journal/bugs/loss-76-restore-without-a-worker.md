@@ -1,4 +1,4 @@
-# LOSS-76: a restore without a worker starts replicas without that worker's data
+# LOSS-76: a restore without a worker starts replicas without that worker's data (inherent)
 
 **Found by** the review of rule 9 at level 5, before any release had it.
 

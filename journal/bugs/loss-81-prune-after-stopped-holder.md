@@ -1,4 +1,4 @@
-# LOSS-81: a prune after a stop of the holder deleted external and migrated volumes
+# LOSS-81: a prune after a stop of the holder deleted external and migrated volumes (inherent)
 
 **Found** as a stated limit of the fourth fix of [LOSS-13](loss-13-pruned-volume.md).
 

@@ -1,4 +1,4 @@
-# LOSS-82: a deleted shared volume of a plugin was created again, empty
+# LOSS-82: a deleted shared volume of a plugin was created again, empty (inherent)
 
 **Found by** comparing the worker with the rule that a copy is created once (a model).
 

@@ -1,4 +1,4 @@
-# TASK-79: a power loss after the creation of a volume keeps the engine from starting
+# TASK-79: a power loss after the creation of a volume keeps the engine from starting (inherent)
 
 Found by an independent tester of the driver (a model), in 3 of 3 runs with Docker 20.10.24 on ext4. 0.3.0 passed 2 of 2.
 

@@ -26,7 +26,8 @@ const (
 	maxConcurrentPasses = 4
 
 	// A copy has converged after a pass that has sent at most convergedBytes or more than half as much as the pass before it,
-	// or after maxPasses. The first pass never suffices, because it is the longest.
+	// or after maxPasses. The first pass never suffices, because it is the longest. If the bandwidth limit admits less than
+	// convergedBytes in a second, that amount replaces it.
 	convergedBytes = 8 << 20
 	maxPasses      = 8
 	// After that, passes pause for idlePassFactor times their duration, and at least for minIdlePause.

@@ -12,10 +12,12 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/async/wait"
+	"github.com/quorate/quorate/internal/verify/prerequisite"
 	"github.com/quorate/quorate/internal/wire/statepb"
 	"github.com/quorate/quorate/internal/wire/transport"
 	"github.com/quorate/quorate/internal/worker/driver"
@@ -171,4 +173,28 @@ func TestIncompleteCopySurvivesARestartButNotTheEndOfItsMove(t *testing.T) {
 	target.assignOrders()
 	target.background.Wait()
 	require.NoFileExists(t, target.getFilePath(newCopyID, ".incoming"))
+}
+
+func TestMoveFromAReadOnlyDiskFailsBeforeTheTasksStop(t *testing.T) {
+	source, _, order := prepareMove(t)
+	directory := filepath.Join(source.openStore.GetDirectory(), api.FormatCopyID(oldCopyID))
+	if err := unix.Mount(directory, directory, "", unix.MS_BIND, ""); err != nil {
+		prerequisite.SkipMissing(t, "a bind mount needs root")
+	}
+	t.Cleanup(func() { _ = unix.Unmount(directory, unix.MNT_DETACH) })
+	require.NoError(t, unix.Mount("", directory, "", unix.MS_BIND|unix.MS_REMOUNT|unix.MS_RDONLY, ""))
+	source.assignOrders(order)
+	source.waitForUpdate(func(update *statepb.MoveUpdate) bool { return update.Failure != "" || update.IsConverged })
+	require.Contains(t, source.ListUpdates()[0].Failure, unix.EROFS.Error())
+}
+
+// The task changes two bytes for every five that the limit admits, so each pass sends 40% of the one before it.
+func TestLastPassUnderABandwidthLimitTakesAtMostOneSecond(t *testing.T) {
+	for _, bandwidthLimit := range []uint64{64 << 10, 256 << 10, 1 << 20, 50 << 20} {
+		previousBytes, sentBytes := int64(0), 200*int64(bandwidthLimit)
+		for passCount := 1; !hasConverged(passCount, sentBytes, previousBytes, bandwidthLimit); passCount++ {
+			previousBytes, sentBytes = sentBytes, sentBytes*2/5
+		}
+		require.LessOrEqual(t, float64(sentBytes*2/5)/float64(bandwidthLimit), 1.0, "seconds of the last pass at %d bytes per second", bandwidthLimit)
+	}
 }

@@ -179,6 +179,10 @@ func (o *outgoingCopy) sendWhileTasksRun(ctx context.Context, sender *volumecopy
 	})
 	var previousBytes int64
 	for passCount, isConverged := 1, false; copying.Err() == nil; passCount++ {
+		// Stopped tasks wait for new markers, even after a cancellation, so the move must fail before the stop.
+		if err := o.move.store.CheckMarkerWritable(o.SourceCopyId); err != nil {
+			return err
+		}
 		select {
 		case o.passSlots <- struct{}{}:
 		case <-copying.Done():
@@ -190,11 +194,19 @@ func (o *outgoingCopy) sendWhileTasksRun(ctx context.Context, sender *volumecopy
 			return err
 		}
 		o.config.Logger.Info("sent a pass of a move", "copy", api.FormatCopyID(o.SourceCopyId), "bytes", sentBytes, "duration", time.Since(startedAt))
-		isConverged = isConverged || passCount == maxPasses || passCount > 1 && (sentBytes <= convergedBytes || 2*sentBytes > previousBytes)
+		order, _ := o.getOrder(o.move)
+		isConverged = isConverged || hasConverged(passCount, sentBytes, previousBytes, order.BandwidthLimit)
 		if previousBytes = sentBytes; isConverged {
 			o.setStatus(sender, true, "")
 			_ = wait.Sleep(copying, max(idlePassFactor*time.Since(startedAt), minIdlePause))
 		}
 	}
 	return nil
+}
+
+// hasConverged reports whether the tasks may stop after pass number passCount, which has sent sentBytes. previousBytes is what the pass
+// before it has sent. bandwidthLimit is in bytes per second, or 0.
+func hasConverged(passCount int, sentBytes, previousBytes int64, bandwidthLimit uint64) bool {
+	thresholdBytes := int64(min(convergedBytes, cmp.Or(bandwidthLimit, convergedBytes)))
+	return passCount == maxPasses || passCount > 1 && (sentBytes <= thresholdBytes || 2*sentBytes > previousBytes)
 }

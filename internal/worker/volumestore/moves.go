@@ -46,6 +46,18 @@ func (s *Store) LocateData(ctx context.Context, copyID uint64) (directory string
 	return directory, err
 }
 
+// CheckMarkerWritable fails if the marker of the copy with copyID is on a read-only file system. It writes nothing, so it succeeds on
+// a full one.
+func (s *Store) CheckMarkerWritable(copyID uint64) error {
+	return s.runChecked(func() error {
+		file, err := os.OpenFile(filepath.Join(s.getCopyDirectory(copyID), markerFileName), os.O_WRONLY, 0)
+		if err != nil {
+			return fmt.Errorf("a move must replace the marker of the old copy: %w", err)
+		}
+		return file.Close()
+	})
+}
+
 // HasMarker reports whether the copy with copyID has a durable marker, as a new copy does once it is complete.
 func (s *Store) HasMarker(copyID uint64) (hasMarker bool, _ error) {
 	err := s.runChecked(func() error {
