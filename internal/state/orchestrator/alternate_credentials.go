@@ -15,9 +15,9 @@ import (
 
 // offerAlternateCredentials makes the first of candidates that is another version of the registry credentials of task their
 // alternate. It modifies task. A candidate may be nil, and must otherwise be stored.
-func (o *Orchestrator) offerAlternateCredentials(task *api.TaskSpec, candidates ...*api.SecretReference) {
+func (o currentOrchestratorRules) offerAlternateCredentials(task *api.TaskSpec, candidates ...*api.SecretReference) {
 	selected := task.FindCredentials()
-	if selected == nil || o.store.IsBelowLevel5() {
+	if selected == nil {
 		return
 	}
 	if index := slices.IndexFunc(candidates, func(candidate *api.SecretReference) bool {
@@ -38,14 +38,14 @@ func (o *Orchestrator) offerRollbackCredentials(s *store.Service, target *api.Se
 		credentials := recent.GetTask().FindCredentials()
 		candidates = append(candidates, credentials, credentials.FindAlternate())
 	}
-	o.offerAlternateCredentials(target.GetTask(), candidates...)
+	o.rules.offerAlternateCredentials(target.GetTask(), candidates...)
 }
 
 // inheritAlternateCredentials keeps the alternate of current in next, the resolved spec of a deploy, if that keeps the selected
 // version too.
 func (o *Orchestrator) inheritAlternateCredentials(current, next *api.ServiceSpec) {
 	if credentials := current.GetTask().FindCredentials(); credentials.GetVersion() == next.GetTask().FindCredentials().GetVersion() {
-		o.offerAlternateCredentials(next.GetTask(), credentials.FindAlternate())
+		o.rules.offerAlternateCredentials(next.GetTask(), credentials.FindAlternate())
 	}
 }
 

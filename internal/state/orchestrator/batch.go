@@ -34,8 +34,8 @@ func (c *rolloutController) repairSlots(s *store.Service) {
 
 // reinstateCompliantPredecessors ends the replacements that fit nowhere and have become unnecessary: a task that exceeded the
 // maximum replicas of its worker complies once enough others have left.
-func (c *rolloutController) reinstateCompliantPredecessors(s *store.Service) {
-	if c.store.IsBelowLevel4() || s.Rollout.Batch.Unassigned == 0 || s.Config.Spec.GetPlacement().GetMaxReplicasPerWorker() == 0 {
+func (c currentRolloutRules) reinstateCompliantPredecessors(s *store.Service) {
+	if s.Rollout.Batch.Unassigned == 0 || s.Config.Spec.GetPlacement().GetMaxReplicasPerWorker() == 0 {
 		return
 	}
 	end := store.MakePhaseKey(store.PhaseVacant + 1)
@@ -69,7 +69,7 @@ func (c *rolloutController) fillBatches(s *store.Service) {
 		}
 		if r.BatchRemaining == 0 {
 			r.Cause = store.DeferCause(r.Cause)
-			if s.IsBatchUnfinished() || c.store.ClockMs < c.getRolloutWakeTime(s) {
+			if s.IsBatchUnfinished() || c.store.ClockMs < c.rules.getRolloutWakeTime(s) {
 				return
 			}
 			r.BatchRemaining, r.ProgressClockMs, r.FirstBatchMonitorMs = spec.GetBatchSize(s.GetRolloutPolicy()), c.store.ClockMs, 0
@@ -112,7 +112,7 @@ func (c *rolloutController) advanceCursor(s *store.Service) uint32 {
 			return 0
 		}
 		r.Cursor = uint64(index)
-		if !r.WaitsFor(sl) && (c.needsNewTask(s, sl) || c.hasOutdatedPredecessor(s, sl) ||
+		if !r.WaitsFor(sl) && (c.needsNewTask(s, sl) || c.rules.hasOutdatedPredecessor(s, sl) ||
 			sl.Phase == store.PhaseUnplaced && c.findWorkerForUpdate(s, index+1) != nil) {
 			return index + 1
 		}
@@ -124,9 +124,8 @@ func (c *rolloutController) advanceCursor(s *store.Service) uint32 {
 
 // hasOutdatedPredecessor reports whether a vacant slot still runs an outdated task, which is left from a move whose reason
 // has ended. Its replacement may fit only where that task is.
-func (c *rolloutController) hasOutdatedPredecessor(s *store.Service, sl *store.Slot) bool {
-	isCandidate := sl.Phase == store.PhaseVacant && !c.store.IsBelowLevel3()
-	return isCandidate && c.tasks.canReinstate(sl) && c.tasks.isOutdated(s, sl.PredecessorID)
+func (c currentRolloutRules) hasOutdatedPredecessor(s *store.Service, sl *store.Slot) bool {
+	return sl.Phase == store.PhaseVacant && c.tasks.canReinstate(sl) && c.tasks.isOutdated(s, sl.PredecessorID)
 }
 
 // mayHaveOutdatedSlots lets a rollout end without reading the slots that it does not change.
@@ -206,7 +205,7 @@ func (c *rolloutController) updateUnassignedSlot(s *store.Service, number uint32
 	switch w := c.findWorkerForUpdate(s, number); {
 	case c.tasks.canReinstate(&next):
 		c.store.WriteSlot(s, number, c.tasks.reinstate(&next))
-		c.revisions.revisitSlot(s, number, r.Cause)
+		c.revisions.rules.revisitSlot(s, number, r.Cause)
 	case w != nil:
 		next.Revision, next.Rollout, next.Restart = s.Config.Number, r.Number, nil
 		if affinity := c.scheduler.FindAffinity(s.Config.ParsedRevision, number); affinity.Permits(w) {
@@ -244,21 +243,21 @@ func (c *rolloutController) addToBatch(s *store.Service, number uint32, outdated
 		if c.store.UsesData(c.store.FindTask(next.PredecessorID)) || !c.holdBesidePredecessor(s, number, &next) {
 			c.store.WriteSlot(s, number, &next)
 		}
-	case c.tasks.canReinstate(&next) && !c.startsFirst(s) && !c.store.IsLevel1():
+	case c.tasks.canReinstate(&next) && !c.startsFirst(s):
 		// The predecessor is left from a start-first update or a move. It is replaced like any other task.
 		c.store.WriteSlot(s, number, c.tasks.reinstate(&next))
-		c.revisions.revisitSlot(s, number, r.Cause)
+		c.revisions.rules.revisitSlot(s, number, r.Cause)
 		return
 	case next.Phase == store.PhaseAwaitingExit && outdated && c.canReplaceOnWorker(s, number, c.store.GetWorkerOf(next.PredecessorID)):
 		// The worker starts a task only after the previous one of its slot has exited. Replacing the task on the same
 		// worker is therefore stop-first, without the consensus round that would confirm the exit.
 		c.tasks.startTask(s, number, store.Slot{Cause: r.Cause, Revision: next.Revision, Rollout: r.Number}, store.GetWorkerIndex(next.PredecessorID))
-	case next.Phase == store.PhaseUnplaced && !c.store.IsLevel1():
+	case next.Phase == store.PhaseUnplaced:
 		c.store.WriteSlot(s, number, next.Vacate(r.Cause))
 	case next.Phase == store.PhaseSteady:
 		c.store.WriteSlot(s, number, next.Settle())
 	default:
-		next.Exempt = next.TaskID == 0 && !c.store.IsLevel1() && c.isExempt(s, number, &next, wasServing)
+		next.Exempt = next.TaskID == 0 && c.isExempt(s, number, &next, wasServing)
 		c.store.WriteSlot(s, number, &next)
 	}
 	c.countBatchSlot(r)
@@ -266,10 +265,10 @@ func (c *rolloutController) addToBatch(s *store.Service, number uint32, outdated
 
 // stopUnreplacedPredecessor stops t if the batch has kept it only to serve until its successor has a worker. A task that has
 // failed its health check needs that: the rollout may stop a ready task next, and takes unready ones first.
-func (c *rolloutController) stopUnreplacedPredecessor(t *store.Task) {
+func (c currentRolloutRules) stopUnreplacedPredecessor(t *store.Task) {
 	s := c.store.EditServiceOf(t)
 	sl := s.GetSlot(t.Slot)
-	if c.store.IsBelowLevel4() || sl == nil || sl.PredecessorID != t.ID || !sl.Phase.IsUnassigned() || !s.Rollout.WaitsFor(sl) {
+	if sl == nil || sl.PredecessorID != t.ID || !sl.Phase.IsUnassigned() || !s.Rollout.WaitsFor(sl) {
 		return
 	}
 	next := *sl
@@ -322,11 +321,7 @@ func (c *rolloutController) retireTask(s *store.Service, current store.Slot) sto
 		current.Exempt = true
 		return *current.Vacate(cause)
 	}
-	if c.startsFirst(s) && c.store.FindTask(current.TaskID).IsReady() ||
-		c.store.IsLevel1() && c.store.IsWorkerDown(store.GetWorkerIndex(current.TaskID)) {
-		return *current.Demote(cause)
-	}
-	if c.pullsBeforeStop(s, current.TaskID) {
+	if c.startsFirst(s) && c.store.FindTask(current.TaskID).IsReady() || c.pullsBeforeStop(s, current.TaskID) {
 		return *current.Demote(cause)
 	}
 	c.tasks.stopTask(current.TaskID, cause, reasonUpdated)

@@ -114,7 +114,7 @@ func TestDrainAtTheDeadlineOfARolloutHasTheDisruptionBudgetOfTheRollback(t *test
 	service.Task.Image, service.MaxDisruptions = "v2", 3
 	service.Update = &api.UpdatePolicy{ProgressDeadlineMs: 1000, FailureAction: api.FailureAction_FAILURE_ACTION_ROLLBACK}
 	s.deployService(service)
-	for deadlineMs := s.fleet.rollouts.getRolloutWakeTime(s.fleet.store.LookUpService("web")); ; s.runBlock(func(*Orchestrator) {}) {
+	for deadlineMs := s.fleet.rollouts.rules.getRolloutWakeTime(s.fleet.store.LookUpService("web")); ; s.runBlock(func(*Orchestrator) {}) {
 		if s.timeMs += maxClockStepMs; s.fleet.store.ClockMs+maxClockStepMs >= deadlineMs {
 			break
 		}

@@ -14,10 +14,8 @@ import (
 // revision, so the service records it until its next one.
 
 // recordCountChange follows a command that has changed the replica count of s from previousReplicas, and nothing else.
-func (o *Orchestrator) recordCountChange(s *store.Service, previousReplicas uint32, isScale bool) {
-	if recordsCountChanges(o.store) {
-		s.CountChange = &statepb.CountChangeRecord{PreviousReplicas: previousReplicas, IsScale: isScale}
-	}
+func (o currentOrchestratorRules) recordCountChange(s *store.Service, previousReplicas uint32, isScale bool) {
+	s.CountChange = &statepb.CountChangeRecord{PreviousReplicas: previousReplicas, IsScale: isScale}
 }
 
 // undoesCountChange reports whether operation refers to the replica count of s. While an update is unfinished or has
@@ -45,7 +43,7 @@ func (o *Orchestrator) undoCountChange(commandID certificate.Hash, s *store.Serv
 	cause := o.acceptCommand(commandID)
 	s = o.store.EditService(s.GetIndex())
 	o.revisions.setReplicas(s, previous, cause)
-	o.recordCountChange(s, current, false)
+	o.rules.recordCountChange(s, current, false)
 	o.revisions.incrementVersion(s)
 	o.work.scheduleService(s, cause)
 	return s.Version, nil

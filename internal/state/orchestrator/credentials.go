@@ -24,10 +24,7 @@ func setSecretVersion(current *api.ServiceSpec, name string, version uint64, dig
 
 // rollEarlierCredentials gives a new version of registry credentials to the fallback and the retained revisions of s, whose tasks
 // may yet have to pull. It returns the cost of the changed specs.
-func (o *Orchestrator) rollEarlierCredentials(s *store.Service, name string, version uint64, digest []byte, cause *api.Cause) (cost int) {
-	if o.store.IsBelowLevel4() {
-		return 0
-	}
+func (o currentOrchestratorRules) rollEarlierCredentials(s *store.Service, name string, version uint64, digest []byte, cause *api.Cause) (cost int) {
 	hasBegunRollout := bytes.Equal(s.Rollout.Cause.GetCommandId(), cause.CommandId)
 	// Credentials that come with a new spec may be wrong or limited to its image, so its rollback undoes them.
 	comesWithSpec := hasBegunRollout && o.isSpecReplacedInBlock(s)
@@ -41,9 +38,9 @@ func (o *Orchestrator) rollEarlierCredentials(s *store.Service, name string, ver
 		// Credentials that retry an update may be limited to its repository.
 		if comesWithSpec || hasBegunRollout && earlier.GetTask().GetRepository() != current.GetRepository() {
 			rolled = earlier.CloneVT()
-			o.offerAlternateCredentials(rolled.GetTask(), &api.SecretReference{Name: name, Version: version, Digest: digest})
+			o.rules.offerAlternateCredentials(rolled.GetTask(), &api.SecretReference{Name: name, Version: version, Digest: digest})
 		} else if rolled = setSecretVersion(earlier, name, version, digest); earlier.GetTask().FindCredentials().GetName() == name {
-			o.offerAlternateCredentials(rolled.GetTask(), findOldestCredentials(earlier.GetTask()))
+			o.rules.offerAlternateCredentials(rolled.GetTask(), findOldestCredentials(earlier.GetTask()))
 		}
 		if rolled.EqualVT(earlier) || store.ReplacesTasks(earlier, rolled) {
 			return earlier, false
@@ -66,7 +63,7 @@ func (o *Orchestrator) rollEarlierCredentials(s *store.Service, name string, ver
 		s = o.store.EditService(s.GetIndex())
 		o.store.SetConfig(s, &next)
 		o.store.UpdateFootprint(s, false)
-		retryUnplacedSlots(o.store, s)
+		o.revisions.rules.retryUnplacedSlots(s)
 		o.work.scheduleService(s, cause)
 	}
 	return cost
@@ -84,11 +81,11 @@ func (o *Orchestrator) isSpecReplacedInBlock(s *store.Service) bool {
 
 // preferTargetCredentials returns the resolver for a rollback to target, given one that selects the versions in preferred. If target
 // is in another registry, it selects the credentials that s had for that registry, provided that they are among storedCredentials.
-func (o *Orchestrator) preferTargetCredentials(
+func (o currentOrchestratorRules) preferTargetCredentials(
 	s *store.Service, preferred, target *api.ServiceSpec, storedCredentials []*statepb.SecretVersion, secrets SecretResolver,
 ) SecretResolver {
 	host := target.GetTask().GetRegistryHost()
-	if o.store.IsBelowLevel4() || host == preferred.GetTask().GetRegistryHost() {
+	if host == preferred.GetTask().GetRegistryHost() {
 		return secrets
 	}
 	credentials := s.FindRegistryCredentials(host)

@@ -3,17 +3,8 @@ package orchestrator
 import (
 	"cmp"
 
-	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/internal/state/store"
 )
-
-// selectDeployer returns api.Revision.Deployer for the next revision of s, which is nil for a new service.
-func selectDeployer(st *store.Store, s *store.Service, cause *api.Cause) string {
-	if st.IsBelowLevel5() {
-		return ""
-	}
-	return cmp.Or(cause.GetSigner(), getDeployer(s))
-}
 
 // getDeployer returns "" if s is nil, or its current revision was made below feature level 5.
 func getDeployer(s *store.Service) string {

@@ -19,22 +19,21 @@ func (c *workerController) refillEvictionCredit(elapsedMs int64) {
 //
 // Two managers can advance the clock without a quorum, in blocks that commit only after the outage. By then their
 // workers may have returned, so that time counts towards no eviction.
-func (o *Orchestrator) SetReportLag(lagMs int64) {
-	if o.store.IsBelowLevel4() {
-		return
-	}
-	if o.reportLagMs = lagMs; lagMs >= MinManagerOutageMs && o.store.EvictionQueue.Len() > 0 {
-		o.workers.beginRecovery()
+func (o *Orchestrator) SetReportLag(lagMs int64) { o.workers.rules.applyReportLag(lagMs) }
+
+func (c currentWorkerRules) applyReportLag(lagMs int64) {
+	if *c.reportLagMs = lagMs; lagMs >= MinManagerOutageMs && c.store.EvictionQueue.Len() > 0 {
+		c.rules.beginRecovery()
 	}
 }
 
 // SetQuorumTimeStep follows BeginBlock. stepMs is how far the block has advanced the time at which a quorum of the managers has
 // last reported. It replaces the step of the clock in the rate limit of evictions, for the reason given at SetReportLag.
-func (o *Orchestrator) SetQuorumTimeStep(stepMs int64) {
-	if !o.store.IsBelowLevel4() {
-		o.store.EvictionCredit = o.work.previousEvictionCredit
-		o.workers.refillEvictionCredit(min(stepMs, maxClockStepMs))
-	}
+func (o *Orchestrator) SetQuorumTimeStep(stepMs int64) { o.workers.rules.applyQuorumTimeStep(stepMs) }
+
+func (c currentWorkerRules) applyQuorumTimeStep(stepMs int64) {
+	c.store.EvictionCredit = c.work.previousEvictionCredit
+	c.refillEvictionCredit(min(stepMs, maxClockStepMs))
 }
 
 // findEvictableWorker returns the worker that has been down longest, or nil if none may be evicted now.

@@ -13,6 +13,7 @@ type replicaController struct {
 	tasks     *taskController
 	rollouts  *rolloutController
 	volumes   volumeRules
+	rules     replicaRules
 }
 
 // fillSlots places the tasks of vacant slots and of missing replicas.
@@ -20,7 +21,7 @@ func (c *replicaController) fillSlots(s *store.Service) {
 	if !c.work.hasBudget() {
 		return
 	}
-	if c.awaitsGlobalScan(s) {
+	if c.rules.awaitsGlobalScan(s) {
 		c.work.endTurn()
 		return
 	}
@@ -56,7 +57,7 @@ func (c *replicaController) fillSlotsOfRevision(s *store.Service, r *store.Parse
 		if isMissing && vacant != nil && !store.IsDirect(vacant.Cause) && store.IsDirect(s.Resizes[0].Cause) {
 			vacant = nil
 		}
-		if isMissing && vacant != nil && c.rollouts.yieldsToMissingReplicas(s, vacant) {
+		if isMissing && vacant != nil && c.rollouts.rules.yieldsToMissingReplicas(s, vacant) {
 			if targets == nil {
 				targets = c.scheduler.NewTargetSelector(s, r)
 			}
@@ -94,7 +95,7 @@ func (c *replicaController) fillSlotsOfRevision(s *store.Service, r *store.Parse
 		}
 		workerIndex, found := targets.Peek()
 		if !found {
-			c.placeRestrictedSlots(s, r)
+			c.rules.placeRestrictedSlots(s, r)
 			return true
 		}
 		if targets.Advance(); vacant != nil {

@@ -29,19 +29,16 @@ func (c *replicaController) scanWorkers(s *store.Service) {
 }
 
 // needsSlotChange reports whether a global service lacks a slot on w, or has one that must go or change.
-// A paused worker, and a down one until its eviction, keeps its slot but gets no new one. A finished slot outlasts a
-// drain or an eviction, and a completed one also the loss of a label, so that its task does not run again when the
-// worker returns.
+// A paused worker, and a down one until its eviction, keeps its slot but gets no new one.
 func (c *replicaController) needsSlotChange(s *store.Service, w *store.Worker) bool {
 	admitted, sl := s.Config.Placement.Admits(w.Terms), s.GetSlot(w.Index+1)
 	if sl == nil {
 		return admitted && w.IsSchedulable() && !s.IsBetweenRuns()
 	}
-	isFinished := sl.Phase == store.PhaseFinished && sl.PredecessorID == 0 && !c.store.IsLevel1()
 	switch {
-	case isFinished:
-		return !admitted && (sl.Restart.Failed && !c.store.RunsJobAtMostOnce(s) || c.store.IsBelowLevel4())
-	case c.keepsEvictedSlot(s, sl, w):
+	case sl.Phase == store.PhaseFinished && sl.PredecessorID == 0:
+		return c.rules.mustRemoveFinishedSlot(s, sl, w)
+	case c.rules.keepsEvictedSlot(s, sl, w):
 		return !sl.IsEvicted()
 	case c.tasks.keepsJobSlot(s, sl):
 		return sl.IsEvicted() && !w.Evicted
@@ -49,13 +46,19 @@ func (c *replicaController) needsSlotChange(s *store.Service, w *store.Worker) b
 	return !admitted || c.scheduler.ReleasesGlobalSlots(w) || sl.IsEvicted()
 }
 
+// mustRemoveFinishedSlot is needsSlotChange for a finished slot. That outlasts a drain or an eviction, and a completed one
+// also the loss of a label, so that its task does not run again when the worker returns.
+func (c currentReplicaRules) mustRemoveFinishedSlot(s *store.Service, sl *store.Slot, w *store.Worker) bool {
+	return !s.Config.Placement.Admits(w.Terms) && sl.Restart.Failed && !c.store.RunsJobAtMostOnce(s)
+}
+
 // keepsEvictedSlot reports whether the task of sl stays assigned although w is evicted. No other worker could replace it,
 // and the exit of a task that was told to stop would not show that it has completed.
-func (c *replicaController) keepsEvictedSlot(s *store.Service, sl *store.Slot, w *store.Worker) bool {
-	if !w.Evicted || w.IsDraining() || c.store.IsBelowLevel4() || sl.TaskID == 0 || sl.PredecessorID != 0 || sl.AwaitedTaskID != 0 {
+func (c currentReplicaRules) keepsEvictedSlot(s *store.Service, sl *store.Slot, w *store.Worker) bool {
+	if !w.Evicted || w.IsDraining() || sl.TaskID == 0 || sl.PredecessorID != 0 || sl.AwaitedTaskID != 0 {
 		return false
 	}
-	return keepsEvictedGlobalTasks(c.store, s) && !c.tasks.isOutdated(s, sl.TaskID)
+	return !c.tasks.isOutdated(s, sl.TaskID)
 }
 
 // finishDrains stops the global tasks of each draining worker whose last other task has just exited.
@@ -72,27 +75,27 @@ func (c *replicaController) toggleGlobalSlot(s *store.Service, w *store.Worker, 
 	switch sl := s.GetSlot(w.Index + 1); {
 	case sl == nil:
 		c.placeGlobalSlot(s, w.Index+1, store.Slot{Cause: cause, Revision: s.GetNewSlotRevision(c.store).Number})
-	case c.keepsEvictedSlot(s, sl, w) || c.tasks.keepsJobSlot(s, sl) || s.Config.Placement.Admits(w.Terms) && !c.scheduler.ReleasesGlobalSlots(w):
+	case c.rules.keepsEvictedSlot(s, sl, w) || c.tasks.keepsJobSlot(s, sl) || s.Config.Placement.Admits(w.Terms) && !c.scheduler.ReleasesGlobalSlots(w):
 		next := *sl
 		next.Exempt, next.Rollout = w.Evicted, 0
 		if sl.IsEvicted() && !w.Evicted {
 			next.Restart = beginReturnPeriod(sl.Restart, c.store.ClockMs)
 		}
 		if w.Evicted {
-			c.recordInterruption(s, w)
+			c.rules.recordInterruption(s, w)
 		}
 		c.store.WriteSlot(s, w.Index+1, next.Settle())
 	default:
-		c.recordInterruption(s, w)
+		c.rules.recordInterruption(s, w)
 		c.tasks.removeSlot(s, w.Index+1, cause, reasonOfWorker)
 	}
 }
 
 // recordInterruption precedes the removal or the eviction of the slot of s on w. It counts no slot that has completed, or that an
 // update of the constraints removes.
-func (c *replicaController) recordInterruption(s *store.Service, w *store.Worker) {
+func (c currentReplicaRules) recordInterruption(s *store.Service, w *store.Worker) {
 	sl := s.GetSlot(w.Index + 1)
-	if c.store.IsBelowLevel4() || sl == nil || sl.IsEvicted() || sl.Phase == store.PhaseFinished && !sl.Restart.Failed {
+	if sl == nil || sl.IsEvicted() || sl.Phase == store.PhaseFinished && !sl.Restart.Failed {
 		return
 	}
 	if s.Config.Placement.Admits(w.Terms) || w.Relabeled && !s.GetSlotRevision(sl).Placement.Admits(w.Terms) {
@@ -101,10 +104,10 @@ func (c *replicaController) recordInterruption(s *store.Service, w *store.Worker
 }
 
 // recordWorkerRemoval precedes the stops of the tasks of w, after which a slot no longer shows that it was evicted.
-func (c *replicaController) recordWorkerRemoval(w *store.Worker) {
+func (c currentReplicaRules) recordWorkerRemoval(w *store.Worker) {
 	for index := range c.store.GlobalServices.All() {
-		if c.store.Services.Get(index).GetSlot(w.Index+1) != nil && !c.store.IsBelowLevel4() {
-			c.recordInterruption(c.store.EditService(index), w)
+		if c.store.Services.Get(index).GetSlot(w.Index+1) != nil {
+			c.rules.recordInterruption(c.store.EditService(index), w)
 		}
 	}
 }
@@ -153,19 +156,24 @@ func (c *replicaController) placeGlobalSlot(s *store.Service, number uint32, nex
 	case c.scheduler.AcceptsInSlot(w, r, number):
 		next.Revision = r.Number
 		c.tasks.startTask(s, number, next, w.Index)
-	case c.scheduler.ReleasesGlobalSlots(w) && !c.store.IsLevel1(), !s.Config.Placement.Admits(w.Terms) && !c.store.IsBelowLevel4():
+	case c.rules.mustRemoveVacantSlot(s, w):
 		// After the reconciliation of w, only a slot that had finished is left, and its next run has not begun.
 		if w.ReconcileCause != nil {
-			c.recordInterruption(s, w)
+			c.rules.recordInterruption(s, w)
 		}
 		c.tasks.removeSlotAndSchedule(s, number, store.DeferCause(next.Cause))
 	default:
 		next.Phase, next.Cause = store.PhaseUnplaced, store.DeferCause(next.Cause)
-		next.Reservation = cmp.Or(next.Reservation, c.planReservation(s, number, &next))
+		next.Reservation = cmp.Or(next.Reservation, c.rules.planReservation(s, number, &next))
 		if c.store.WriteSlot(s, number, &next); next.Exempt && s.Rollout.WaitsFor(&next) {
 			c.store.Queues.Enqueue(s)
 		}
 	}
+}
+
+// mustRemoveVacantSlot reports whether s loses its slot on w, which does not take the next task, instead of waiting for w.
+func (c currentReplicaRules) mustRemoveVacantSlot(s *store.Service, w *store.Worker) bool {
+	return c.scheduler.ReleasesGlobalSlots(w) || !s.Config.Placement.Admits(w.Terms)
 }
 
 // wakeGlobalSlots queues the unplaced slots that now fit on w.
@@ -184,18 +192,18 @@ func (c *replicaController) wakeGlobalSlots(w *store.Worker) {
 // wakeGlobalSlot makes the unplaced slot that the service with index has on w vacant, if it can get a task or a reservation.
 func (c *replicaController) wakeGlobalSlot(index uint32, w *store.Worker) {
 	s, number := c.store.Services.Get(index), w.Index+1
-	if sl := s.GetSlot(number); c.canPlaceGlobalSlot(s, sl, w) || c.planReservation(s, number, sl) != nil ||
+	if sl := s.GetSlot(number); c.rules.canPlaceGlobalSlot(s, sl, w) || c.rules.planReservation(s, number, sl) != nil ||
 		c.volumes.canPrepareSlot(s, s.GetGlobalSlotRevision(sl, w), number) {
 		s = c.store.EditService(index)
 		next := sl.Vacate(sl.Cause)
-		next.Reservation = c.reserveForGlobalSlot(s, sl, w)
+		next.Reservation = c.rules.reserveForGlobalSlot(s, sl, w)
 		c.store.WriteSlot(s, number, next)
 		c.store.Queues.Enqueue(s)
 	}
 }
 
 // canPlaceGlobalSlot reports whether w takes the next task of its slot sl, beside the predecessor or in place of it.
-func (c *replicaController) canPlaceGlobalSlot(s *store.Service, sl *store.Slot, w *store.Worker) bool {
+func (c currentReplicaRules) canPlaceGlobalSlot(s *store.Service, sl *store.Slot, w *store.Worker) bool {
 	return c.scheduler.AcceptsInSlot(w, s.GetGlobalSlotRevision(sl, w), w.Index+1) ||
-		!c.store.IsBelowLevel4() && c.rollouts.findWorkerToHoldOn(s, sl.PredecessorID, s.GetSlotRevision(sl)) != nil
+		c.rollouts.findWorkerToHoldOn(s, sl.PredecessorID, s.GetSlotRevision(sl)) != nil
 }

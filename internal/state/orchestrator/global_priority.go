@@ -11,8 +11,8 @@ import (
 
 // awaitsGlobalScan reports whether the command that adds replicas to s has also deployed a global service that competes with
 // them, and has yet to visit some workers.
-func (c *replicaController) awaitsGlobalScan(s *store.Service) bool {
-	if !prefersGlobalTasks(c.store) || s.GetMissingCount() == 0 || !reservesResources(s.Config.Template) {
+func (c currentReplicaRules) awaitsGlobalScan(s *store.Service) bool {
+	if s.GetMissingCount() == 0 || !reservesResources(s.Config.Template) {
 		return false
 	}
 	for index := range c.store.GlobalServices.All() {
@@ -30,8 +30,8 @@ func reservesResources(template *store.Template) bool {
 }
 
 // reserveForGlobalSlot returns the reservation with which the slot sl of s, which fits on w now, waits for its turn.
-func (c *replicaController) reserveForGlobalSlot(s *store.Service, sl *store.Slot, w *store.Worker) *statepb.ReservationRecord {
-	if sl.Reservation != nil || !prefersGlobalTasks(c.store) || !c.canPlaceGlobalSlot(s, sl, w) {
+func (c currentReplicaRules) reserveForGlobalSlot(s *store.Service, sl *store.Slot, w *store.Worker) *statepb.ReservationRecord {
+	if sl.Reservation != nil || !c.rules.canPlaceGlobalSlot(s, sl, w) {
 		return sl.Reservation
 	}
 	return store.NewReservation(w.Index, s.GetGlobalSlotRevision(sl, w).Template)

@@ -3,6 +3,7 @@ package orchestrator
 import (
 	"cmp"
 
+	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/internal/state/spec"
 	"github.com/quorate/quorate/internal/state/store"
 )
@@ -31,18 +32,28 @@ func (c *rolloutController) pullsBeforeStop(s *store.Service, id uint64) bool {
 		return false
 	}
 	if !c.tasks.holdsSuccessor(s, id, r) {
-		// A task whose worker has lost a label moves as in a drain, also if a rollout takes its slot.
-		return !c.store.IsBelowLevel4() && !c.startsFirst(s) && c.tasks.isExcluded(c.store.GetWorkerOf(id), t)
+		return c.rules.movesAsInDrain(s, t)
 	}
-	hasNewImage := r.Template.Spec.GetImage() != t.Template.Spec.GetImage() || r.Template.Spec.GetUnresolvedImage()
-	switch {
-	case c.findWorkerToHoldOn(s, id, r) != nil:
-		return hasNewImage
-	case c.gainsNothingByStop(s, t):
-		return true
+	if c.findWorkerToHoldOn(s, id, r) != nil {
+		return hasNewImage(r, t)
 	}
-	needsPull := hasNewImage || !c.store.IsBelowLevel3()
-	return needsPull && !hasUnplacedReplicas(s) && c.findWorkerForUpdate(s, t.Slot) != nil
+	return c.rules.gainsNothingByStop(s, t) || c.rules.canHoldOnOtherWorker(s, t)
+}
+
+// hasNewImage reports whether the worker of t may lack the image of r.
+func hasNewImage(r *store.ParsedRevision, t *store.Task) bool {
+	return r.Template.Spec.GetImage() != t.Template.Spec.GetImage() || r.Template.Spec.GetUnresolvedImage()
+}
+
+// movesAsInDrain reports whether t serves until its successor is ready although the rollout is stop-first. That holds if its
+// worker has lost a label.
+func (c currentRolloutRules) movesAsInDrain(s *store.Service, t *store.Task) bool {
+	return !c.startsFirst(s) && c.tasks.rules.isExcluded(c.store.GetWorkerOf(t.ID), t)
+}
+
+// canHoldOnOtherWorker reports whether the successor of t, which does not fit in its place, can be prepared elsewhere.
+func (c currentRolloutRules) canHoldOnOtherWorker(s *store.Service, t *store.Task) bool {
+	return !hasUnplacedReplicas(s) && c.findWorkerForUpdate(s, t.Slot) != nil
 }
 
 // maxWaitCycleLength bounds the number of slots that isInWaitCycle visits.
@@ -70,10 +81,7 @@ func (c *rolloutController) isInWaitCycle(t *store.Task) bool {
 
 // gainsNothingByStop reports whether the stop of t, whose worker does not take its successor, would leave that successor
 // without a worker all the same. t then keeps running for as long as the update has to wait.
-func (c *rolloutController) gainsNothingByStop(s *store.Service, t *store.Task) bool {
-	if c.store.IsBelowLevel4() {
-		return c.gainsNothingByStopAtLevel3(s, t)
-	}
+func (c currentRolloutRules) gainsNothingByStop(s *store.Service, t *store.Task) bool {
 	return !c.acceptsInPlaceOf(t, s.Config.ParsedRevision)
 }
 
@@ -92,8 +100,8 @@ func hasUnplacedReplicas(s *store.Service) bool {
 // yieldsToMissingReplicas reports whether missing replicas are placed before the vacant slot, whose predecessor still
 // serves. A missing replica that fits counts as unready in canStopPredecessor, so a hold that took its capacity could be
 // canceled and repeated without end.
-func (c *rolloutController) yieldsToMissingReplicas(s *store.Service, vacant *store.Slot) bool {
-	if c.store.IsBelowLevel3() || !s.Rollout.WaitsFor(vacant) || !c.tasks.canReinstate(vacant) {
+func (c currentRolloutRules) yieldsToMissingReplicas(s *store.Service, vacant *store.Slot) bool {
+	if !s.Rollout.WaitsFor(vacant) || !c.tasks.canReinstate(vacant) {
 		return false
 	}
 	r, id := s.GetSlotRevision(vacant), vacant.PredecessorID
@@ -162,7 +170,7 @@ func (c *rolloutController) endHold(s *store.Service, t *store.Task) {
 		cause = store.DeferCause(t.Cause)
 	}
 	vacant := current.Vacate(cause)
-	c.revisions.recordProgress(s, current, false)
+	c.revisions.rules.recordProgress(s, current, false)
 	c.store.Queues.Enqueue(s)
 	switch {
 	case current.PredecessorID == t.ID:
@@ -179,34 +187,38 @@ func (c *rolloutController) endHold(s *store.Service, t *store.Task) {
 		c.tasks.stopTask(t.ID, cause, reasonCanceled)
 		c.store.WriteSlot(s, t.Slot, c.tasks.reinstate(vacant))
 		if c.tasks.isOutdated(s, predecessor.ID) {
-			c.revisions.revisitSlot(s, t.Slot, cause)
+			c.revisions.rules.revisitSlot(s, t.Slot, cause)
 		}
 	case !isMove && predecessor.IsServing() && c.tasks.canReinstate(vacant) && !c.canStopPredecessor(s, current):
 		// The service has changed during the pull. The rollout takes the slot again when it may.
 		c.tasks.stopTask(t.ID, cause, reasonCanceled)
 		s.Rollout.BatchRemaining += uint32(store.CountIf(s.Rollout.WaitsFor(current) && s.Rollout.BatchRemaining < spec.GetBatchSize(s.GetRolloutPolicy())))
 		c.store.WriteSlot(s, t.Slot, c.tasks.reinstate(vacant))
-		c.revisions.revisitSlot(s, t.Slot, cause)
+		c.revisions.rules.revisitSlot(s, t.Slot, cause)
 	case sharesWorker:
 		// The worker starts a task only after the previous one of its slot has exited.
 		c.tasks.stopTask(predecessor.ID, cause, reasonUpdated)
 		c.releaseTask(t)
 		c.tasks.dropPredecessor(s, t.Slot)
-	case c.tasks.canReinstate(vacant) && c.store.IsBelowLevel3():
-		c.endLevel2Hold(s, t, cause)
 	case c.tasks.canReinstate(vacant) || mustStopFirst:
-		// Another worker cannot wait for that exit, so t stays held until the exit is confirmed.
-		c.tasks.stopTask(predecessor.ID, cause, getReplacementReason(t))
-		next := *current
-		next.PredecessorID, next.AwaitedTaskID = 0, predecessor.ID
-		c.store.WriteSlot(s, t.Slot, next.Settle())
-		if c.store.IsEvictedOrBypassed(c.store.GetWorkerOf(predecessor.ID)) {
-			c.tasks.releaseAwaitingSlot(predecessor)
-			c.endHold(s, t)
-		}
+		c.rules.stopRemotePredecessor(s, t, cause)
 	default:
 		// The predecessor has to leave its worker, so it runs until t is ready, as in any move.
 		c.releaseTask(t)
+	}
+}
+
+// stopRemotePredecessor stops the predecessor of the held task t, which is on another worker. The worker of t cannot wait for
+// that exit, so t stays held until the exit is confirmed.
+func (c currentRolloutRules) stopRemotePredecessor(s *store.Service, t *store.Task, cause *api.Cause) {
+	next := *s.GetSlot(t.Slot)
+	predecessor := c.store.FindTask(next.PredecessorID)
+	c.tasks.stopTask(predecessor.ID, cause, getReplacementReason(t))
+	next.PredecessorID, next.AwaitedTaskID = 0, predecessor.ID
+	c.store.WriteSlot(s, t.Slot, next.Settle())
+	if c.store.IsEvictedOrBypassed(c.store.GetWorkerOf(predecessor.ID)) {
+		c.tasks.releaseAwaitingSlot(predecessor)
+		c.endHold(s, t)
 	}
 }
 
@@ -217,7 +229,7 @@ func (c *rolloutController) canStopPredecessor(s *store.Service, sl *store.Slot)
 	}
 	// On another worker, the held task may have taken the room of a pending replica, which would then not count as unready.
 	mayDisplace := hasUnplacedReplicas(s) && store.GetWorkerIndex(sl.TaskID) != store.GetWorkerIndex(sl.PredecessorID) &&
-		!c.gainsNothingByStop(s, c.store.FindTask(sl.PredecessorID))
+		!c.rules.gainsNothingByStop(s, c.store.FindTask(sl.PredecessorID))
 	return !mayDisplace && s.Rollout.IsActive() && s.Rollout.WaitsFor(sl) && c.findUnreadyOutdatedSlot(s) == 0 && c.canStopReadyTask(s, 1)
 }
 

@@ -8,12 +8,8 @@ import (
 	"github.com/quorate/quorate/internal/state/store"
 )
 
-const (
-	// level1BusyBlockCount is the number of blocks, from one with a command on, in which the backlog gets the smaller budget.
-	level1BusyBlockCount = 8
-	// level1MaxVersion stands for the versions of the services that were removed at feature level 1, which kept no record.
-	level1MaxVersion = 1_000_000_000
-)
+// level1MaxVersion stands for the versions of the services that were removed at feature level 1, which kept no record.
+const level1MaxVersion = 1_000_000_000
 
 // migrateLevel1 adapts the records of feature level 1 to level 2.
 func (o *Orchestrator) migrateLevel1() {
@@ -99,16 +95,4 @@ func (o *Orchestrator) restoreLevel1Completions() {
 func wouldRestartFailure(policy *api.RestartPolicy, state *store.RestartState) bool {
 	hasAttempts := policy.GetMaxAttempts() == 0 || state.WindowAttempts < policy.GetMaxAttempts()
 	return policy.GetCondition() == api.RestartCondition_RESTART_CONDITION_ON_FAILURE && hasAttempts
-}
-
-// countLevel1BusyBlock is updateBusyPeriod at feature level 1, which counts blocks instead of time.
-func (o *Orchestrator) countLevel1BusyBlock() bool {
-	if o.work.commandCount > 0 {
-		o.store.Level1BusyBlocks = level1BusyBlockCount
-	}
-	if o.store.Level1BusyBlocks == 0 {
-		return false
-	}
-	o.store.Level1BusyBlocks--
-	return true
 }

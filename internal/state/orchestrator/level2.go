@@ -27,7 +27,7 @@ func (o *Orchestrator) RaiseFeatureLevel(level uint32) {
 		o.RaiseFeatureLevel(3)
 		// The keys of the wait groups change.
 		o.store.UnblockServices()
-		o.store.FeatureLevel = level
+		o.setFeatureLevel(level)
 		o.store.RepublishDirectory()
 		o.migrateLevel3Volumes()
 		if reachesLevel2 {
@@ -38,7 +38,7 @@ func (o *Orchestrator) RaiseFeatureLevel(level uint32) {
 	if reachesLevel3 {
 		o.store.UnblockServices()
 	}
-	o.store.FeatureLevel = level
+	o.setFeatureLevel(level)
 	if reachesLevel2 {
 		o.migrateLevel1()
 	}
@@ -47,6 +47,12 @@ func (o *Orchestrator) RaiseFeatureLevel(level uint32) {
 		o.migrateLevel2()
 		o.resumeLevel2Removals()
 	}
+}
+
+// setFeatureLevel precedes the migration to level, which already runs under the rules of that level.
+func (o *Orchestrator) setFeatureLevel(level uint32) {
+	o.store.FeatureLevel = level
+	o.selectRules()
 }
 
 // resumeLevel2Removals cancels the rollouts that feature level 2 started in removed services, and resets the replica
@@ -144,7 +150,7 @@ func (o *Orchestrator) migrateLevel2Slot(s *store.Service, number uint32, sl *st
 		}
 		o.store.WriteSlot(s, number, o.tasks.reinstate(sl))
 		if o.tasks.isOutdated(s, predecessor.ID) {
-			o.revisions.revisitSlot(s, number, cause)
+			o.revisions.rules.revisitSlot(s, number, cause)
 		}
 		o.tasks.discardData(o.store.FindTask(sl.TaskID))
 		t = predecessor
@@ -173,16 +179,4 @@ func (o *Orchestrator) migrateLevel2Slot(s *store.Service, number uint32, sl *st
 			o.store.SetVolumeLocations(s.GetSlotRevision(sl).Template, number, w)
 		}
 	}
-}
-
-// endLevel2Hold stops the predecessor of the held task t, which is on another worker, and discards t. The slot's next
-// task usually finds the image where t was.
-func (c *rolloutController) endLevel2Hold(s *store.Service, t *store.Task, cause *api.Cause) {
-	current := s.GetSlot(t.Slot)
-	c.tasks.stopTask(current.PredecessorID, cause, reasonUpdated)
-	c.tasks.stopTask(t.ID, cause, reasonCanceled)
-	c.store.WriteSlot(s, t.Slot, &store.Slot{
-		Phase: store.PhaseAwaitingExit, PredecessorID: current.PredecessorID, Cause: cause, Revision: current.Revision,
-		Rollout: current.Rollout,
-	})
 }

@@ -15,7 +15,7 @@ func (c *taskController) setVolumeMasks(t *store.Task) {
 	if c.store.IsBelowLevel4() {
 		return
 	}
-	c.chargeVolumeCheck(t.Template, t.Slot)
+	c.rules.chargeVolumeCheck(t.Template, t.Slot)
 	for index := range t.Template.Data.Mounts {
 		mount := &t.Template.Data.Mounts[index]
 		if mount.IsBind {

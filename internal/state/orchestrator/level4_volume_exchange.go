@@ -17,7 +17,7 @@ func (c *rolloutController) breakRolloutDeadlock(s *store.Service) {
 	t := cycle[len(cycle)-1]
 	writeCount := c.store.Log.Len()
 	c.updateSlot(s, t.Slot)
-	c.stopUnreplacedPredecessor(c.store.FindTask(t.ID))
+	c.rules.stopUnreplacedPredecessor(c.store.FindTask(t.ID))
 	if c.store.Log.HasSlotWrite(writeCount, s.ID, t.Slot) {
 		c.store.Queues.Enqueue(s)
 	}

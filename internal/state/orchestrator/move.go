@@ -64,10 +64,8 @@ func (c *replicaController) advanceRebalance(s *store.Service) {
 
 func (c *replicaController) rebalanceSlot(s *store.Service, number uint32, current *store.Slot) {
 	c.store.Block.Cost += store.SlotWriteCost
-	// The replacement of a task that cannot become ready would hold the disruption budget for good.
 	r, t := s.GetSlotRevision(current), c.store.FindTask(current.TaskID)
-	if current.Phase != store.PhaseSteady || !t.Template.RunsLike(r.Template) || (!t.IsReady() && !c.store.IsLevel1()) || isPinned(c.store, t) ||
-		c.tasks.isRunningJob(t) {
+	if current.Phase != store.PhaseSteady || !t.Template.RunsLike(r.Template) || !c.rules.canRebalanceTask(t) {
 		return
 	}
 	source := c.store.GetWorkerOf(current.TaskID)
@@ -79,6 +77,12 @@ func (c *replicaController) rebalanceSlot(s *store.Service, number uint32, curre
 		c.rollouts.startSuccessor(s, number, *next, target)
 		s.Scan.Moved, s.Scan.ResumeClockMs = true, c.store.ClockMs+rebalanceIntervalMs
 	}
+}
+
+// canRebalanceTask reports whether t may move to a better worker. The replacement of a task that cannot become ready would
+// hold the disruption budget for good.
+func (c currentReplicaRules) canRebalanceTask(t *store.Task) bool {
+	return t.IsReady() && !isPinned(c.store, t) && !c.tasks.isRunningJob(t)
 }
 
 // findBetterWorker returns the best target of a selector that is created as if a task of s had left source, and whether it is

@@ -118,8 +118,8 @@ func (o *Orchestrator) emitProblemEvent(w *store.Worker, previous *api.WorkerPro
 
 // finishTunnelUpgrade ends the use of VXLAN in an upgraded cluster once no worker needs it. A worker that joins later
 // thus never opens the unauthenticated path.
-func (o *Orchestrator) finishTunnelUpgrade() {
-	if o.store.IsBelowLevel3() || o.store.Network.Tunnel != api.TunnelKind_TUNNEL_KIND_UNSPECIFIED {
+func (o currentOrchestratorRules) finishTunnelUpgrade() {
+	if o.store.Network.Tunnel != api.TunnelKind_TUNNEL_KIND_UNSPECIFIED {
 		return
 	}
 	for w := range o.store.ListContainerWorkers() {

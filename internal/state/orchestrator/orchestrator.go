@@ -13,8 +13,8 @@
 //	revisionController  the desired spec and replica count (revision.go, resize.go)
 //
 // preemption.go stops tasks for replicas of a higher priority. job_runs.go starts and ends the runs of jobs.
-// volume_rules.go has the interface to the rules that protect data. The behavior of earlier feature levels is in the files level*.go, and in
-// branches on Store.IsLevel1, Store.IsBelowLevel3 and Store.IsBelowLevel4.
+// volume_rules.go has the interface to the rules that protect data. rules.go lists the other methods that an earlier
+// feature level replaces. The replacements are in the files level*.go.
 package orchestrator
 
 import (
@@ -43,6 +43,8 @@ type Orchestrator struct {
 
 	// volumes is the result of selectVolumeRules. The controllers call it, and it calls them.
 	volumes volumeRules
+	// rules, and the field of that name in each controller, is set by selectRules.
+	rules orchestratorRules
 
 	// Each of these uses only those that precede it.
 	effects   effectRecorder
@@ -84,6 +86,7 @@ func (o *Orchestrator) connectControllers() {
 	o.workers = workerController{
 		store: st, scheduler: sc, effects: effects, work: work, revisions: revisions, tasks: tasks, replicas: &o.replicas, reportLagMs: &o.reportLagMs,
 	}
+	o.selectRules()
 }
 
 // BeginBlock starts the block at height, and advances the clocks to clusterTimeMs.
@@ -98,7 +101,7 @@ func (o *Orchestrator) BeginBlock(height uint64, clusterTimeMs int64) {
 		o.store.TimeMs, o.store.ClockMs = clusterTimeMs, o.store.ClockMs+stepMs
 		o.workers.refillEvictionCredit(stepMs)
 		if hasManagerOutageEnded && o.store.EvictionQueue.Len() > 0 || o.store.AreEvictionsPaused() {
-			o.workers.beginRecovery()
+			o.workers.rules.beginRecovery()
 		}
 	}
 }
@@ -131,7 +134,7 @@ func (o *Orchestrator) reconcileFleet() {
 	o.workers.advancePeerScan(nil)
 	o.workers.reconcileChangedWorkers()
 	o.workers.evictWorkers()
-	o.workers.checkTimeouts()
+	o.workers.rules.checkTimeouts()
 	o.volumes.advance()
 	o.rollouts.endHolds()
 	o.fireTimers()
@@ -155,7 +158,7 @@ func (o *Orchestrator) HasWork() bool {
 // used after the backup, and keeps every running task assigned, so that none restarts.
 func (o *Orchestrator) PrepareRestore() {
 	o.store.TaskSequence += restoreSequenceStep
-	o.workers.beginRestoreRecovery()
+	o.workers.rules.beginRestoreRecovery()
 	o.volumes.beginRestore()
 	o.store.RecordRestore()
 	o.failJobsAtRestore()

@@ -21,7 +21,7 @@ func (o *Orchestrator) Resume() {
 		// The blocks of the pause have dropped their own HasAffinityChange.
 		o.store.Pause, o.store.Block.HasAffinityChange = nil, true
 		// A worker may have returned during the pause.
-		o.workers.beginRecovery()
+		o.workers.rules.beginRecovery()
 	}
 }
 

@@ -15,7 +15,7 @@ const (
 )
 
 // requestPeerScan makes the scan cover the peers of returning, which is still down, and continues it.
-func (c *workerController) requestPeerScan(returning *store.Worker) {
+func (c currentWorkerRules) requestPeerScan(returning *store.Worker) {
 	next := &statepb.PeerScanRecord{
 		FirstEvictionClockMs: returning.EvictionClockMs - store.EvictionDelayMs, LastEvictionClockMs: returning.EvictionClockMs + store.EvictionDelayMs,
 		Worker: returning.Spec.GetName(),

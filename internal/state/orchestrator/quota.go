@@ -30,7 +30,7 @@ func (o *Orchestrator) checkSpecQuota(existing *store.Service, next *api.Service
 	addedBytes := next.SizeVT()
 	switch {
 	case existing != nil:
-		if index := selectEvictedRevision(o.store, existing.Config.Revisions); index >= 0 {
+		if index := o.revisions.findEvictedRevision(existing.Config.Revisions); index >= 0 {
 			addedBytes -= existing.Config.Revisions[index].GetSpec().SizeVT()
 		}
 	case o.store.Services.Len() >= store.MaxServices:

@@ -22,8 +22,8 @@ func (o *Orchestrator) reconcileServices() {
 	}
 	o.reconcileForeground(available.foreground + allowance)
 
-	limit, roundCount := available.idleBacklog*o.getBacklogFactor(), math.MaxInt
-	if o.updateBusyPeriod() {
+	limit, roundCount := available.idleBacklog*o.rules.getBacklogFactor(), math.MaxInt
+	if o.rules.updateBusyPeriod() {
 		limit, roundCount = min(available.idleBacklog, available.busyBacklog+allowance), busyRoundCount
 	}
 	o.reconcileBacklog(max(limit, o.store.Block.Cost+available.busyBacklog), roundCount)
@@ -32,18 +32,12 @@ func (o *Orchestrator) reconcileServices() {
 
 // getBacklogFactor lets the blocks of a large fleet without commands grow, so that each assignment update carries more
 // changes.
-func (o *Orchestrator) getBacklogFactor() int {
-	if o.store.IsLevel1() {
-		return 1
-	}
+func (o currentOrchestratorRules) getBacklogFactor() int {
 	return min(max(o.store.Workers.Len()/workersPerBacklogFactor, 1), maxBacklogFactor)
 }
 
 // updateBusyPeriod reports whether this block or a recent one had a command.
-func (o *Orchestrator) updateBusyPeriod() bool {
-	if o.store.IsLevel1() {
-		return o.countLevel1BusyBlock()
-	}
+func (o currentOrchestratorRules) updateBusyPeriod() bool {
 	if o.work.commandCount > 0 {
 		o.store.BusyUntilClockMs = o.store.ClockMs + busyPeriodMs
 	}
@@ -109,7 +103,7 @@ func (o *Orchestrator) reconcileService(s *store.Service, limit int) (finished b
 		o.replicas.fillGlobalSlots(s)
 	default:
 		o.replicas.removeExcessSlots(s)
-		if o.hasCommandBehindBatch(s) {
+		if o.rules.hasCommandBehindBatch(s) {
 			// A batch can take many turns, and must not delay a drain or a new replica until it is full.
 			o.replicas.moveDisplacedTasks(s)
 			o.replicas.fillSlots(s)
@@ -136,8 +130,8 @@ func (o *Orchestrator) reconcileService(s *store.Service, limit int) (finished b
 //
 // Only such work may precede the rollout, because it ends. fillSlots also resets Service.Blocked, and a rollout that never
 // saw that flag would repeat a canceled hold without end.
-func (o *Orchestrator) hasCommandBehindBatch(s *store.Service) bool {
-	if !s.Rollout.IsActive() || s.Rollout.Stage != store.StageScanning || o.store.IsBelowLevel5() {
+func (o currentOrchestratorRules) hasCommandBehindBatch(s *store.Service) bool {
+	if !s.Rollout.IsActive() || s.Rollout.Stage != store.StageScanning {
 		return false
 	}
 	if o.store.ClockMs >= s.Rollout.ProgressClockMs+spec.GetProgressDeadlineMs(s.GetRolloutPolicy()) {
@@ -154,7 +148,7 @@ func (o *Orchestrator) hasCommandBehindBatch(s *store.Service) bool {
 
 // computeWakeTime returns the earliest future time at which a step of the service is due, or 0.
 func (o *Orchestrator) computeWakeTime(s *store.Service) (wakeClockMs int64) {
-	dueTimes := [6]int64{o.rollouts.getRolloutWakeTime(s), 4: getReturnWakeTime(s), 5: s.Job.GetDeadlineClockMs()}
+	dueTimes := [6]int64{o.rollouts.rules.getRolloutWakeTime(s), 4: getReturnWakeTime(s), 5: s.Job.GetDeadlineClockMs()}
 	if s.Scan.Cause != nil {
 		dueTimes[1] = s.Scan.ResumeClockMs
 	}

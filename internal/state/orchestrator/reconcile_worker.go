@@ -17,23 +17,22 @@ type workerController struct {
 	tasks       *taskController
 	replicas    *replicaController
 	reportLagMs *int64
+	rules       workerRules
 }
 
 // recordCommandCause sets the causes in next, the status of w after a command. Several commands may share one
 // reconciliation, whose stops must name the command that has made them necessary.
-func (c *workerController) recordCommandCause(w *store.Worker, next *store.WorkerStatus, cause *api.Cause) {
+func (c currentWorkerRules) recordCommandCause(w *store.Worker, next *store.WorkerStatus, cause *api.Cause) {
 	// An eviction that waits for its reconciliation keeps its cause: a later command does not undo it.
 	keepsCause := w.Evicted && w.ReconcileCause != nil
-	if !c.store.IsBelowLevel4() {
-		keepsCause = keepsCause || w.Relabeled && store.IsDirect(w.ReconcileCause) && w.Tasks.ContainsFunc(func(t *store.Task) bool {
-			return !t.IsStopping() && !c.store.FindService(t.Template.ServiceID).Config.Placement.Admits(w.Terms)
-		})
-		if keepsCause && !w.Evicted {
-			next.Exclusions = updateExclusions(c.store, w, next.Spec, cause)
-		}
-		if next.IsDraining() && !w.IsDraining() {
-			next.DrainCause = store.DeferCause(cause)
-		}
+	keepsCause = keepsCause || w.Relabeled && store.IsDirect(w.ReconcileCause) && w.Tasks.ContainsFunc(func(t *store.Task) bool {
+		return !t.IsStopping() && !c.store.FindService(t.Template.ServiceID).Config.Placement.Admits(w.Terms)
+	})
+	if keepsCause && !w.Evicted {
+		next.Exclusions = updateExclusions(c.store, w, next.Spec, cause)
+	}
+	if next.IsDraining() && !w.IsDraining() {
+		next.DrainCause = store.DeferCause(cause)
 	}
 	if !keepsCause {
 		next.ReconcileCause, next.Exclusions = cause, nil
@@ -62,7 +61,7 @@ func (c *workerController) reconcileWorker(w *store.Worker, cause *api.Cause) {
 	c.replicas.volumes.reconcileWorker(w)
 	c.replicas.reconcileGlobalSlots(w, cause)
 	for _, t := range w.Tasks.Collect() {
-		t = c.updateLostFlag(w, t)
+		t = c.rules.updateLostFlag(w, t)
 		switch s := c.store.FindService(t.Template.ServiceID); {
 		case t.IsStopping():
 			if c.store.IsEvictedOrBypassed(w) {
@@ -77,7 +76,7 @@ func (c *workerController) reconcileWorker(w *store.Worker, cause *api.Cause) {
 		case w.Relabeled && !s.Config.Placement.Admits(w.Terms):
 			c.reconcileExcludedTask(w, t, getExclusionCause(w, s, cause))
 		default:
-			c.reconcileTask(w, t, cause)
+			c.rules.reconcileTask(w, t, cause)
 		}
 	}
 	if w.Relabeled {
@@ -99,10 +98,7 @@ func (c *workerController) reconcileWorker(w *store.Worker, cause *api.Cause) {
 }
 
 // updateLostFlag makes a task lost while its worker is down, and returns its current record.
-func (c *workerController) updateLostFlag(w *store.Worker, t *store.Task) *store.Task {
-	if c.store.IsLevel1() {
-		return t
-	}
+func (c currentWorkerRules) updateLostFlag(w *store.Worker, t *store.Task) *store.Task {
 	t = c.store.FindTask(t.ID)
 	if lost := w.Down || c.store.IsBypassed(w) && t.IsStopping(); t.Lost != lost {
 		s, deadlines := c.store.EditServiceOf(t), selectDeadlineRules(c.store)
@@ -114,7 +110,7 @@ func (c *workerController) updateLostFlag(w *store.Worker, t *store.Task) *store
 		}
 	}
 	if sl := c.store.FindService(t.Template.ServiceID).GetSlot(t.Slot); t.IsServing() && sl.Phase != store.PhaseSteady {
-		c.tasks.completeSlot(c.store.EditServiceOf(t), t)
+		c.tasks.rules.completeSlot(c.store.EditServiceOf(t), t)
 	}
 	return t
 }
@@ -124,35 +120,32 @@ func (c *workerController) updateLostFlag(w *store.Worker, t *store.Task) *store
 func (c *workerController) reconcileExcludedTask(w *store.Worker, t *store.Task, cause *api.Cause) {
 	switch s := c.store.EditServiceOf(t); {
 	case s.Config.ResolveRevision(t.Revision).Placement.Admits(w.Terms):
-		c.revisions.revisitSlot(s, t.Slot, cause)
-		c.reconcileTask(w, t, cause)
-	case t.IsServing() && c.tasks.isExcluded(w, t):
-		c.reconcileTask(w, t, cause)
+		c.revisions.rules.revisitSlot(s, t.Slot, cause)
+		c.rules.reconcileTask(w, t, cause)
+	case t.IsServing() && c.tasks.rules.isExcluded(w, t):
+		c.rules.reconcileTask(w, t, cause)
 	default:
 		c.tasks.stopTaskImmediately(t, cause, api.EndReason_END_REASON_CONSTRAINT_VIOLATED)
 	}
 }
 
 // reconcileTask reconciles an assigned task of a replicated service.
-func (c *workerController) reconcileTask(w *store.Worker, t *store.Task, cause *api.Cause) {
-	if c.store.IsLevel1() && t.Lost != w.Evicted {
-		c.tasks.setLostFlag(t, w.Evicted)
-	}
+func (c currentWorkerRules) reconcileTask(w *store.Worker, t *store.Task, cause *api.Cause) {
 	s := c.store.FindService(t.Template.ServiceID)
 	current := s.GetSlot(t.Slot)
 	next, reinstates, usesData := *current, false, c.store.UsesData(t)
 	// A task that uses data outlasts an eviction, and moves only if its data can follow and its stop can be confirmed.
 	isEvicted := w.Evicted && !usesData
 	isMovable := !usesData || (!isPinned(c.store, t) && w.CanAct())
-	mustMove := isMovable && (w.IsDraining() || c.tasks.isExcluded(w, t))
+	mustMove := isMovable && (w.IsDraining() || c.tasks.rules.isExcluded(w, t))
 	hasPredecessor := current.PredecessorID != 0 || current.AwaitedTaskID != 0
 	switch isCurrent := current.TaskID == t.ID; {
-	case isCurrent && (isEvicted || mustMove) && (hasPredecessor || c.canMoveAtOnce(s, w, t)):
+	case isCurrent && (isEvicted || mustMove) && (hasPredecessor || c.rules.canMoveAtOnce(s, w, t)):
 		// The task is not ready yet. Stopping it keeps a slot at two assigned tasks however often workers fail, and
 		// keeps a task that never becomes ready from blocking a drain.
 		c.tasks.stopTask(t.ID, cause, reasonOfWorker)
 		next = *current.Vacate(cause)
-		next.Exempt, reinstates = w.Evicted && !c.tasks.canReinstate(&next), !s.Rollout.WaitsFor(&next) && c.shouldReinstate(s, &next)
+		next.Exempt, reinstates = w.Evicted && !c.tasks.canReinstate(&next), !s.Rollout.WaitsFor(&next) && c.rules.shouldReinstate(s, &next)
 	case isCurrent && isEvicted:
 		// The task stays assigned, so that it keeps running if its worker returns before the replacement is ready.
 		next = *current.Demote(cause)
@@ -165,7 +158,7 @@ func (c *workerController) reconcileTask(w *store.Worker, t *store.Task, cause *
 		next = *current.Vacate(cause)
 	case !isCurrent && w.Evicted && (current.Moving || current.Phase == store.PhaseVacant && !current.Exempt && !c.store.IsLevel1()):
 		next.Moving, next.Exempt = false, current.Phase == store.PhaseVacant
-	case !isCurrent && c.shouldReinstate(s, current):
+	case !isCurrent && c.rules.shouldReinstate(s, current):
 		reinstates = true
 	default:
 		return
@@ -175,20 +168,20 @@ func (c *workerController) reconcileTask(w *store.Worker, t *store.Task, cause *
 		next = *c.tasks.reinstate(&next)
 	}
 	c.store.WriteSlot(s, t.Slot, &next)
-	if reinstates && !c.store.IsLevel1() && c.tasks.isOutdated(s, next.TaskID) {
-		c.revisions.revisitSlot(s, t.Slot, cause)
+	if reinstates && c.tasks.isOutdated(s, next.TaskID) {
+		c.revisions.rules.revisitSlot(s, t.Slot, cause)
 	}
 	c.work.scheduleService(s, cause)
 }
 
 // canMoveAtOnce reports whether t, on the draining worker w, is unready and has another worker to go to.
-func (c *workerController) canMoveAtOnce(s *store.Service, w *store.Worker, t *store.Task) bool {
-	return !c.store.IsLevel1() && !w.Down && !t.IsReady() && c.scheduler.FindWorker(s, s.GetSlotRevision(s.GetSlot(t.Slot)), t.Slot) != nil
+func (c currentWorkerRules) canMoveAtOnce(s *store.Service, w *store.Worker, t *store.Task) bool {
+	return !w.Down && !t.IsReady() && c.scheduler.FindWorker(s, s.GetSlotRevision(s.GetSlot(t.Slot)), t.Slot) != nil
 }
 
 // shouldReinstate reports whether the predecessor of a slot becomes its task again, because the reason for its move has
 // ended. An outdated one does too if no replacement has been placed; a rollout then replaces it as the policy says.
-func (c *workerController) shouldReinstate(s *store.Service, sl *store.Slot) bool {
-	isUnplacedMove := sl.Phase == store.PhaseVacant && (sl.Exempt || !s.Rollout.WaitsFor(sl)) && !s.Removed && !c.store.IsLevel1()
+func (c currentWorkerRules) shouldReinstate(s *store.Service, sl *store.Slot) bool {
+	isUnplacedMove := sl.Phase == store.PhaseVacant && (sl.Exempt || !s.Rollout.WaitsFor(sl)) && !s.Removed
 	return c.tasks.canReinstate(sl) && (isUnplacedMove || !c.tasks.isOutdated(s, sl.PredecessorID))
 }

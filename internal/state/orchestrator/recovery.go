@@ -6,10 +6,7 @@ import (
 )
 
 // beginRecovery gives every worker that is down a full grace period from now.
-func (c *workerController) beginRecovery() {
-	if c.store.IsLevel1() {
-		return
-	}
+func (c currentWorkerRules) beginRecovery() {
 	if !c.store.IsRecovering() {
 		c.store.Recovery.GraceMs = store.RecoveryGraceMs
 	}
@@ -17,11 +14,9 @@ func (c *workerController) beginRecovery() {
 }
 
 // beginRestoreRecovery allows for the time that it takes to point each worker at the restored cluster.
-func (c *workerController) beginRestoreRecovery() {
-	if !c.store.IsLevel1() {
-		c.store.Recovery = store.Recovery{
-			StartClockMs: c.store.ClockMs + store.RecoveryGraceMs, EndClockMs: c.store.ClockMs + restoreGraceMs, GraceMs: restoreGraceMs,
-		}
+func (c currentWorkerRules) beginRestoreRecovery() {
+	c.store.Recovery = store.Recovery{
+		StartClockMs: c.store.ClockMs + store.RecoveryGraceMs, EndClockMs: c.store.ClockMs + restoreGraceMs, GraceMs: restoreGraceMs,
 	}
 }
 
@@ -32,27 +27,15 @@ func (c *workerController) recordReturn(returning *store.Worker) {
 	if isAffected {
 		c.store.Recovery.EndClockMs = c.store.ClockMs + c.store.Recovery.GraceMs
 	}
-	if c.store.IsLevel1() || c.store.Totals.DownWorkers == 1 || isAffected && !returning.Evicted {
-		return
+	if c.store.Totals.DownWorkers != 1 && (!isAffected || returning.Evicted) {
+		c.rules.requestPeerScan(returning)
 	}
-	if !c.store.IsBelowLevel5() {
-		c.requestPeerScan(returning)
-		return
-	}
-	var peers []*store.Worker
-	for _, w := range c.store.Workers.Ascend(0) {
-		distanceMs := w.EvictionClockMs - returning.EvictionClockMs
-		if w.Down && w != returning && !w.IsDraining() && max(distanceMs, -distanceMs) <= store.EvictionDelayMs {
-			peers = append(peers, w)
-		}
-	}
-	c.protectPeers(peers, returning.Spec.GetName())
 }
 
 // protectPeers gives a new grace period to peers, which failed together with the returned worker called name.
 func (c *workerController) protectPeers(peers []*store.Worker, name string) {
 	for _, w := range peers {
-		c.beginRecovery()
+		c.rules.beginRecovery()
 		if w.Evicted {
 			// The reconciliation cancels each replacement that has found no worker so far.
 			next := w.WorkerStatus

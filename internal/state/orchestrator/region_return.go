@@ -26,27 +26,16 @@ const (
 	maxReturnSources = 8
 )
 
-// keepsEvictedGlobalTasks reports whether the tasks of the global service s stay assigned to an evicted worker. Below
-// feature level 5, only those do that may complete meanwhile.
-func keepsEvictedGlobalTasks(st *store.Store, s *store.Service) bool {
-	return !st.IsBelowLevel5() || s.Config.Spec.GetRestart().GetCondition() != api.RestartCondition_RESTART_CONDITION_ANY
-}
-
-// getReturnClockMs returns WorkerStatus.ReturnClockMs for a worker that returns in this block.
-func getReturnClockMs(st *store.Store) int64 {
-	return st.ClockMs * int64(store.CountIf(!st.IsBelowLevel5()))
-}
-
 // mayMoveBack reports whether s moves replicas without a command. A move of any other service would interrupt a replica.
-func mayMoveBack(st *store.Store, s *store.Service) bool {
-	return !st.IsBelowLevel5() && !s.Removed && !s.IsGlobal() && spec.HasAutoRebalance(s.Config.Spec) && !s.Config.Spec.GetJob() &&
-		!s.Config.Spec.GetUpdate().GetStopFirst() && !st.MountsVolumes(s)
+func (c currentTaskRules) mayMoveBack(s *store.Service) bool {
+	return !s.Removed && !s.IsGlobal() && spec.HasAutoRebalance(s.Config.Spec) && !s.Config.Spec.GetJob() &&
+		!s.Config.Spec.GetUpdate().GetStopFirst() && !c.store.MountsVolumes(s)
 }
 
 // recordRegionLoss counts t, which an eviction has just stopped.
 func (c *taskController) recordRegionLoss(t *store.Task) {
 	s, region := c.store.EditServiceOf(t), c.store.GetWorkerOf(t.ID).Spec.GetRegion()
-	if region == "" || !mayMoveBack(c.store, s) {
+	if region == "" || !c.rules.mayMoveBack(s) {
 		return
 	}
 	losses := s.RegionLosses.GetEntries()
@@ -109,7 +98,7 @@ func (c *replicaController) advanceRegionReturns(s *store.Service) {
 // attemptReturn moves one replica to the region of loss, or postpones loss, or clears its count.
 func (c *replicaController) attemptReturn(s *store.Service, loss *statepb.RegionLoss) {
 	region, fullest := c.scheduler.MeasureRegion(s, loss.GetRegion()), c.scheduler.FindFullestRegion(s)
-	if !mayMoveBack(c.store, s) || fullest.TaskCount < region.TaskCount+2 {
+	if !c.tasks.rules.mayMoveBack(s) || fullest.TaskCount < region.TaskCount+2 {
 		loss.ReplicaCount = 0
 		return
 	}

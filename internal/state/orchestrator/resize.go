@@ -14,9 +14,8 @@ func (c *revisionController) setReplicas(s *store.Service, replicas uint32, caus
 	if replicas == s.Replicas {
 		return false
 	}
-	if replicas == 0 && !c.store.IsLevel1() {
-		// No task will be left to show that the revision works.
-		s.Proven = s.Proven || c.evaluateRevision(s) == api.RevisionOutcome_REVISION_OUTCOME_SUCCEEDED
+	if replicas == 0 {
+		c.rules.preserveOutcome(s)
 	}
 	c.store.MarkVolumeUseChanged(s)
 	c.store.Totals.Replicas += int(replicas) - int(s.Replicas)
@@ -41,6 +40,11 @@ func (c *revisionController) setReplicas(s *store.Service, replicas uint32, caus
 	}
 	s.Resizes = path
 	return true
+}
+
+// preserveOutcome precedes the stop of all tasks of s, after which none is left to show that the current revision works.
+func (c currentRevisionRules) preserveOutcome(s *store.Service) {
+	s.Proven = s.Proven || c.rules.evaluateRevision(s) == api.RevisionOutcome_REVISION_OUTCOME_SUCCEEDED
 }
 
 // finishResizeStep drops the first resize once its target is reached.

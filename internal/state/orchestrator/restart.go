@@ -11,10 +11,10 @@ import (
 )
 
 // planRestart applies the restart policy to the exit of t, and returns the slot's next restart state and phase.
-func (o *Orchestrator) planRestart(s *store.Service, t *store.Task, previous *store.RestartState, exitCode int32) (*store.RestartState, store.Phase) {
+func (o currentOrchestratorRules) planRestart(s *store.Service, t *store.Task, previous *store.RestartState, exitCode int32) (*store.RestartState, store.Phase) {
 	policy, next := s.Config.Spec.GetRestart(), store.RestartState{WindowClockMs: o.store.ClockMs}
 	isCurrent := t.Template.RunsLike(s.Config.Template)
-	if previous != nil && (isCurrent || !o.store.IsLevel1()) {
+	if previous != nil {
 		next = *previous
 	}
 	next.ExitRollout = s.Rollout.Number * uint32(store.CountIf(isCurrent))
@@ -24,9 +24,7 @@ func (o *Orchestrator) planRestart(s *store.Service, t *store.Task, previous *st
 	if t.HasBeenReady() && o.store.ClockMs-t.RunningClockMs >= backoffResetMs {
 		next.ConsecutiveExits = 0
 	}
-	if !o.store.IsLevel1() {
-		recordOutcome(&next, store.GetWorkerIndex(t.ID), exitCode)
-	}
+	recordOutcome(&next, store.GetWorkerIndex(t.ID), exitCode)
 	maxAttempts := spec.GetMaxAttempts(s.Config.Spec)
 	if condition := policy.GetCondition(); condition == api.RestartCondition_RESTART_CONDITION_NONE ||
 		condition == api.RestartCondition_RESTART_CONDITION_ON_FAILURE && exitCode == 0 ||
@@ -34,10 +32,6 @@ func (o *Orchestrator) planRestart(s *store.Service, t *store.Task, previous *st
 		return &next, store.PhaseFinished
 	}
 	next.DueClockMs = o.store.ClockMs + taskspec.ComputeBackoffMs(spec.GetRestartDelayMs(policy), next.ConsecutiveExits)
-	if o.store.IsBelowLevel4() && o.store.IsInRestoreGrace() && o.store.UsesData(t) && t.Template.Data.WritesShared {
-		// The old cluster may have replaced t after the backup. That task runs until its worker has joined this cluster.
-		next.DueClockMs = max(next.DueClockMs, o.store.Recovery.EndClockMs)
-	}
 	next.WindowAttempts++
 	next.ConsecutiveExits++
 	return &next, store.PhaseDelayed

@@ -14,6 +14,7 @@ type revisionController struct {
 	store   *store.Store
 	work    *workQueue
 	volumes volumeRules
+	rules   revisionRules
 }
 
 // hasSlotsOf reports whether a slot, or a predecessor that a slot may reinstate, has a revision other than the oldest.
@@ -39,28 +40,41 @@ func (c *revisionController) addRevision(s *store.Service, nextSpec *api.Service
 	previous := s.Config
 	s.CountChange = nil
 	scheduleOfflineRestartUpdate(s, nextSpec)
-	changesRuntime := nextSpec.GetTask().IsContainer() != previous.Template.IsContainer && !c.store.IsBelowLevel4()
-	if s.IsGlobal() && (!store.RestrictsEqually(nextSpec, previous.Spec) || changesRuntime || s.PhaseCounts[store.PhaseUnplaced] > 0) {
+	if s.IsGlobal() && (c.rules.changesEligibleWorkers(previous, nextSpec) || s.PhaseCounts[store.PhaseUnplaced] > 0) {
 		s.Scan = store.Scan{Cause: cause}
 	}
-	added := &api.Revision{Revision: previous.Number + 1, Spec: nextSpec, CreatedAtMs: c.store.TimeMs, ChecksImageVolumes: checksImageVolumes(c.store, previous, nextSpec)}
+	added := c.rules.makeRevision(previous.Number+1, s, nextSpec, cause)
 	kept := previous.Revisions
-	if index := selectEvictedRevision(c.store, kept); index >= 0 {
+	if index := c.findEvictedRevision(kept); index >= 0 {
 		kept = slices.Concat(kept[:index], kept[index+1:])
 	}
-	added.Deployer = selectDeployer(c.store, s, cause)
 	next := *previous
 	next.ParsedRevision, next.Revisions = store.ParseRevision(s.ID, added), append(slices.Clip(kept), added)
-	if c.store.IsLevel1() {
-		next.Fallback, s.LastFailure = selectLevel1Fallback(s, nextSpec, isRollback), ""
-		c.store.SetConfig(s, &next)
-		return
+	c.rules.replaceConfig(s, &next, isRollback, cause)
+}
+
+// makeRevision returns the revision with number that gives nextSpec to s, which is nil for a new service.
+func (c currentRevisionRules) makeRevision(number uint64, s *store.Service, nextSpec *api.ServiceSpec, cause *api.Cause) *api.Revision {
+	return &api.Revision{
+		Revision: number, Spec: nextSpec, CreatedAtMs: c.store.TimeMs,
+		ChecksImageVolumes: checksImageVolumes(s, nextSpec), Deployer: cmp.Or(cause.GetSigner(), getDeployer(s)),
 	}
+}
+
+// changesEligibleWorkers reports whether other workers can run the tasks of nextSpec than those of previous.
+func (currentRevisionRules) changesEligibleWorkers(previous *store.ServiceConfig, nextSpec *api.ServiceSpec) bool {
+	return !store.RestrictsEqually(nextSpec, previous.Spec) || nextSpec.GetTask().IsContainer() != previous.Template.IsContainer
+}
+
+// replaceConfig stores next, whose last revision is new. It records the outcome of the previous revision, and selects the
+// fallback and the retained revisions. Whether the revision is a rollback makes no difference.
+func (c currentRevisionRules) replaceConfig(s *store.Service, next *store.ServiceConfig, _ bool, cause *api.Cause) {
+	previous, nextSpec, previousIndex := s.Config, next.Spec, len(next.Revisions)-2
 	replaced := &api.Revision{
-		Revision: previous.Number, Spec: previous.Spec, CreatedAtMs: kept[len(kept)-1].GetCreatedAtMs(), Outcome: c.evaluateRevision(s),
+		Revision: previous.Number, Spec: previous.Spec, CreatedAtMs: next.Revisions[previousIndex].GetCreatedAtMs(), Outcome: c.rules.evaluateRevision(s),
 		ChecksImageVolumes: previous.ChecksImageVolumes, Deployer: getDeployer(s),
 	}
-	next.Revisions[len(kept)-1] = replaced
+	next.Revisions[previousIndex] = replaced
 	if store.ReplacesTasks(previous.Spec, nextSpec) {
 		if replaced.Outcome == api.RevisionOutcome_REVISION_OUTCOME_SUCCEEDED {
 			next.Fallback = replaced
@@ -72,24 +86,29 @@ func (c *revisionController) addRevision(s *store.Service, nextSpec *api.Service
 		next.Retained, s.Proven, s.LastFailure, s.FailureEvent = listRetainedRevisions(c.store, s), false, "", store.FailureEvent{}
 	}
 	if nextSpec.GetSchedule() != nil {
-		c.applySchedule(s, &next, cause)
+		c.applySchedule(s, next, cause)
 	} else if !nextSpec.GetJob() {
 		s.Job = nil
 	}
-	c.store.SetConfig(s, &next)
-	retryUnplacedSlots(c.store, s)
+	c.store.SetConfig(s, next)
+	c.rules.retryUnplacedSlots(s)
 }
 
-// selectEvictedRevision returns the index of the revision that makes room for the next one, or -1 if there is room.
-// Of two neighbors that differ only in secret versions, a rollback needs only one, so rotations evict no other spec.
-func selectEvictedRevision(st *store.Store, revisions []*api.Revision) int {
+// findEvictedRevision returns the index of the revision that makes room for the next one, or -1 if there is room.
+func (c *revisionController) findEvictedRevision(revisions []*api.Revision) int {
 	if len(revisions) < maxRevisions {
 		return -1
 	}
+	return c.rules.selectEvictedRevision(revisions)
+}
+
+// selectEvictedRevision is findEvictedRevision for a full list.
+// Of two neighbors that differ only in secret versions, a rollback needs only one, so rotations evict no other spec.
+func (currentRevisionRules) selectEvictedRevision(revisions []*api.Revision) int {
 	hasSucceeded := func(index int) bool {
 		return revisions[index].GetOutcome() == api.RevisionOutcome_REVISION_OUTCOME_SUCCEEDED
 	}
-	for index := 0; index < len(revisions)-1 && !st.IsBelowLevel3(); index++ {
+	for index := range len(revisions) - 1 {
 		switch {
 		case !spec.ServiceEqualsExceptSecretVersions(revisions[index].GetSpec(), revisions[index+1].GetSpec()):
 		case !hasSucceeded(index) || hasSucceeded(index+1):
@@ -102,11 +121,17 @@ func selectEvictedRevision(st *store.Store, revisions []*api.Revision) int {
 }
 
 // evaluateRevision returns the outcome of the current revision so far.
-func (c *revisionController) evaluateRevision(s *store.Service) api.RevisionOutcome {
-	switch {
-	case s.Proven && s.Rollout.IsActive() && !c.store.IsBelowLevel4():
+func (c currentRevisionRules) evaluateRevision(s *store.Service) api.RevisionOutcome {
+	if s.Proven && s.Rollout.IsActive() {
 		// The rollout only replaces tasks that have returned since the revision succeeded.
 		return api.RevisionOutcome_REVISION_OUTCOME_SUCCEEDED
+	}
+	return c.deriveOutcome(s)
+}
+
+// deriveOutcome returns the outcome of the current revision that its rollout and its tasks show.
+func (c *revisionController) deriveOutcome(s *store.Service) api.RevisionOutcome {
+	switch {
 	case s.Rollout.IsPaused() || s.Rollout.IsActive() && (s.LastFailure != "" || repeatsFailedRevision(s.Config)):
 		return api.RevisionOutcome_REVISION_OUTCOME_FAILED
 	case s.Rollout.IsActive():
@@ -135,8 +160,7 @@ func (c *revisionController) hasWorkingTask(s *store.Service) bool {
 			if t != nil && t.IsReady() && t.Template.RunsLike(s.Config.Template) && (!isSuspect || c.provesRevision(s, t)) {
 				return true
 			}
-			// The exit that follows a failed health check would prove the revision too.
-			if t != nil && t.Failing && c.provesRevision(s, t) && !c.store.IsBelowLevel4() {
+			if t != nil && c.rules.awaitsProvingExit(s, t) {
 				return true
 			}
 		}
@@ -147,6 +171,11 @@ func (c *revisionController) hasWorkingTask(s *store.Service) bool {
 	return false
 }
 
+// awaitsProvingExit reports whether t has failed its health check, and the exit that follows would prove the revision.
+func (c currentRevisionRules) awaitsProvingExit(s *store.Service, t *store.Task) bool {
+	return t.Failing && c.provesRevision(s, t)
+}
+
 // provesRevision reports whether t has the current task spec, and has been ready for longer than in a crash loop.
 func (c *revisionController) provesRevision(s *store.Service, t *store.Task) bool {
 	return t.Template.RunsLike(s.Config.Template) && t.HasBeenReady() &&
@@ -154,8 +183,8 @@ func (c *revisionController) provesRevision(s *store.Service, t *store.Task) boo
 }
 
 // recordProof marks the current revision as succeeded if t, which is about to stop, shows that it works.
-func (c *revisionController) recordProof(t *store.Task) {
-	if s := c.store.EditServiceOf(t); !s.Proven && !s.Rollout.IsActive() && !s.Rollout.IsPaused() && !c.store.IsBelowLevel4() {
+func (c currentRevisionRules) recordProof(t *store.Task) {
+	if s := c.store.EditServiceOf(t); !s.Proven && !s.Rollout.IsActive() && !s.Rollout.IsPaused() {
 		s.Proven = c.provesRevision(s, t)
 	}
 }
@@ -178,14 +207,17 @@ func (c *revisionController) startRollout(s *store.Service, previous *api.Servic
 		Number: r.Number + 1, State: state, Stage: store.StageRepairing, Cause: cause, ProgressClockMs: c.store.ClockMs,
 		PlacementChanged: r.PlacementChanged || !store.RestrictsEqually(s.Config.Spec, previous),
 	}
-	if r.BatchRemaining = spec.GetBatchSize(s.GetRolloutPolicy()); c.store.IsLevel1() {
-		return
-	}
+	r.BatchRemaining = spec.GetBatchSize(s.GetRolloutPolicy())
+	c.rules.planFirstBatch(s, previous, followsFailure)
+}
+
+// planFirstBatch sets the replicas of a new rollout from previous, and the time for which it monitors its first batch.
+func (currentRevisionRules) planFirstBatch(s *store.Service, previous *api.ServiceSpec, followsFailure bool) {
+	r := &s.Rollout
 	r.Replicas = s.Replicas
 	// A task that crashes soon after its start is ready for a moment, which must not let the update take further batches.
 	monitorMs, task, isNew := spec.GetMonitorMs(s.GetRolloutPolicy()), s.Config.Spec.GetTask(), store.ReplacesTasks(previous, s.Config.Spec)
 	switch {
-	case r.IsRollingBack() && c.store.IsBelowLevel4():
 	case followsFailure && !r.IsRollingBack():
 		if r.FirstBatchMonitorMs = monitorMs; !isNew {
 			r.BatchRemaining, r.ReplacedTasks = 0, true
@@ -206,11 +238,15 @@ func (c *revisionController) resumeRollout(s *store.Service, cause *api.Cause) {
 }
 
 // revisitSlot has a rollout visit a slot that has just got a task of an earlier revision.
-func (c *revisionController) revisitSlot(s *store.Service, number uint32, cause *api.Cause) {
-	if s.Removed && !c.store.IsBelowLevel3() || s.IsScheduled() {
-		// The failure of a rollout would restore FallbackReplicas, and the remaining tasks would never stop.
-		return
+func (c currentRevisionRules) revisitSlot(s *store.Service, number uint32, cause *api.Cause) {
+	// In a removed service, the failure of a rollout would restore FallbackReplicas, and the remaining tasks would never stop.
+	if !s.Removed && !s.IsScheduled() {
+		c.rewindRollout(s, number, cause)
 	}
+}
+
+// rewindRollout moves the cursor of the rollout back to the slot with number. It starts or resumes one if none is active or paused.
+func (c *revisionController) rewindRollout(s *store.Service, number uint32, cause *api.Cause) {
 	// The task may violate a placement that an earlier rollout introduced.
 	s.Rollout.PlacementChanged = true
 	switch r := &s.Rollout; {
@@ -235,9 +271,9 @@ func (c *revisionController) wakeRollout(s *store.Service) {
 }
 
 // recordProgress notes that the task of sl has become ready or has exited, if sl is in the batch.
-func (c *revisionController) recordProgress(s *store.Service, sl *store.Slot, succeeded bool) {
+func (c currentRevisionRules) recordProgress(s *store.Service, sl *store.Slot, succeeded bool) {
 	if r := &s.Rollout; r.WaitsFor(sl) {
-		r.ProgressClockMs, r.HasReadyTask = c.store.ClockMs, r.HasReadyTask || succeeded && !c.store.IsLevel1()
+		r.ProgressClockMs, r.HasReadyTask = c.store.ClockMs, r.HasReadyTask || succeeded
 	}
 }
 

@@ -22,20 +22,14 @@ func (o *Orchestrator) RollbackService(
 	if undoesCountChange(s, operation) {
 		return o.undoCountChange(commandID, s)
 	}
-	number, preferred := operation.GetRevision(), cmp.Or(s.Config.Fallback.GetSpec(), s.Config.Spec)
-	if o.store.IsLevel1() {
-		number = cmp.Or(number, s.Config.Number-1)
-	} else {
-		// A rollback also undoes a secret update that failed.
-		secrets = preferSecretsOf(preferred, secrets)
-	}
-	target, err := s.FindRollbackTarget(number)
+	preferred := cmp.Or(s.Config.Fallback.GetSpec(), s.Config.Spec)
+	target, secrets, err := o.rules.selectRollbackTarget(s, operation.GetRevision(), preferred, secrets)
 	if err != nil {
 		return 0, err
 	}
 	next := target.GetSpec().CloneVT()
 	o.scanCost += measureRevisionCost(next) + o.volumes.measureRollback(s, next)
-	secrets = o.preferTargetCredentials(s, preferred, next, storedCredentials, secrets)
+	secrets = o.rules.preferTargetCredentials(s, preferred, next, storedCredentials, secrets)
 	if err := cmp.Or(o.selectRuntime(s, next), resolveSecrets(next, secrets), o.checkSpecQuota(s, next), o.store.CheckPortsAndNames(s, next)); err != nil {
 		return 0, err
 	}
@@ -54,6 +48,15 @@ func (o *Orchestrator) RollbackService(
 	return s.Version, nil
 }
 
+// selectRollbackTarget returns the revision with number, or the default target if number is 0, and the resolver of its secrets.
+// That selects the versions in preferred, so a rollback also undoes a secret update that failed.
+func (currentOrchestratorRules) selectRollbackTarget(
+	s *store.Service, number uint64, preferred *api.ServiceSpec, newest SecretResolver,
+) (*api.Revision, SecretResolver, error) {
+	target, err := s.FindRollbackTarget(number)
+	return target, preferSecretsOf(preferred, newest), err
+}
+
 // RestoreFallback follows a deploy that has replaced the spec previous. An update that completes without any task drops its
 // fallback, which would hold ports and secrets for good. If the deploy has begun an update that rolls back by itself and lacks a
 // fallback, that gets the newest revision that succeeded, provided that it can still run and isAllowed accepts it.
@@ -61,30 +64,38 @@ func (o *Orchestrator) RestoreFallback(
 	previous *api.ServiceSpec, secrets SecretResolver, storedCredentials []*statepb.SecretVersion, isAllowed func(target *api.ServiceSpec) bool,
 ) {
 	s := o.store.LookUpService(previous.GetName())
-	if s == nil || s.Config.Fallback != nil || s.IsScheduled() || o.store.IsBelowLevel4() || s.Replicas == 0 && !s.IsGlobal() {
+	target := o.rules.findFallbackToRestore(s, previous).CloneVT()
+	if target == nil {
 		return
 	}
-	current := s.Config.Spec
-	if current.GetUpdate().GetFailureAction() != api.FailureAction_FAILURE_ACTION_ROLLBACK || !store.ReplacesTasks(previous, current) {
-		return
-	}
-	target, err := s.FindRollbackTarget(0)
-	if err != nil || target.Outcome != api.RevisionOutcome_REVISION_OUTCOME_SUCCEEDED || current.Task.IsContainer() && !target.Spec.Task.IsContainer() {
-		return
-	}
-	target = target.CloneVT()
 	o.scanCost += measureRevisionCost(target.Spec)
-	secrets = o.preferTargetCredentials(s, previous, target.Spec, storedCredentials, preferSecretsOf(previous, secrets))
+	secrets = o.rules.preferTargetCredentials(s, previous, target.Spec, storedCredentials, preferSecretsOf(previous, secrets))
 	if cmp.Or(resolveSecrets(target.Spec, secrets), o.store.CheckPortsAndNames(s, target.Spec)) != nil || !isAllowed(target.Spec) {
 		return
 	}
-	o.offerRollbackCredentials(s, target.Spec, storedCredentials, previous, current)
+	o.offerRollbackCredentials(s, target.Spec, storedCredentials, previous, s.Config.Spec)
 	s = o.store.EditService(s.GetIndex())
 	next := *s.Config
 	next.Fallback = target
 	o.store.SetConfig(s, &next)
 	o.store.UpdateFootprint(s, false)
 	o.store.PublishService(s)
+}
+
+// findFallbackToRestore returns the candidate of RestoreFallback for s, which may be nil, or nil if s needs or has none.
+func (currentOrchestratorRules) findFallbackToRestore(s *store.Service, previous *api.ServiceSpec) *api.Revision {
+	if s == nil || s.Config.Fallback != nil || s.IsScheduled() || s.Replicas == 0 && !s.IsGlobal() {
+		return nil
+	}
+	current := s.Config.Spec
+	if current.GetUpdate().GetFailureAction() != api.FailureAction_FAILURE_ACTION_ROLLBACK || !store.ReplacesTasks(previous, current) {
+		return nil
+	}
+	target, err := s.FindRollbackTarget(0)
+	if err != nil || target.Outcome != api.RevisionOutcome_REVISION_OUTCOME_SUCCEEDED || current.Task.IsContainer() && !target.Spec.Task.IsContainer() {
+		return nil
+	}
+	return target
 }
 
 // DiscardFallback makes the unfinished update of a service pause if it fails, instead of rolling back.

@@ -1,6 +1,7 @@
 package orchestrator
 
 import (
+	"cmp"
 	"fmt"
 
 	"github.com/quorate/quorate/api"
@@ -21,32 +22,32 @@ type rolloutController struct {
 	revisions *revisionController
 	tasks     *taskController
 	volumes   volumeRules
+	rules     rolloutRules
 }
 
 func (c *rolloutController) advanceRollout(s *store.Service) {
-	r := &s.Rollout
 	if c.work.hasBudget() && s.IsRolloutSuspended() && c.canResumeRollout(s) {
 		c.revisions.resumeRollout(s, nil)
 	}
-	if !r.IsActive() || !c.work.hasBudget() {
-		return
+	if s.Rollout.IsActive() && c.work.hasBudget() {
+		c.rules.advanceActiveRollout(s)
 	}
-	if c.store.IsLevel1() {
-		c.advanceLevel1Rollout(s)
-		return
-	}
-	c.reinstateCompliantPredecessors(s)
+}
+
+func (c currentRolloutRules) advanceActiveRollout(s *store.Service) {
+	r := &s.Rollout
+	c.rules.reinstateCompliantPredecessors(s)
 	c.repairSlots(s)
 	c.fillBatches(s)
 	switch {
-	case !c.work.hasBudget() || c.store.ClockMs < c.getRolloutWakeTime(s) || r.AwaitsOperator():
+	case !c.work.hasBudget() || c.store.ClockMs < c.rules.getRolloutWakeTime(s) || r.AwaitsOperator():
 	case awaitsReadiness(s):
-		c.failStalledRollout(s)
+		c.rules.failStalledRollout(s)
 		// A failure can change the number of slots, and a rollback must repair slots before they are filled.
 		c.work.endTurn()
 	case r.Stage == store.StageMonitoring && r.Canaries != 0:
 		c.awaitPromotion(s)
-	case r.Stage == store.StageMonitoring && !c.awaitsNewSlots(s):
+	case r.Stage == store.StageMonitoring && !c.rules.awaitsNewSlots(s):
 		c.completeRollout(s)
 	}
 }
@@ -58,16 +59,16 @@ func (c *rolloutController) canResumeRollout(s *store.Service) bool {
 
 // mustSuspendRollout reports whether a rollout ends without having run its revision, although it has tasks to replace.
 // Those are on evicted workers, and no other worker has room.
-func (c *rolloutController) mustSuspendRollout(s *store.Service) bool {
-	if c.store.IsBelowLevel4() || s.IsGlobal() || s.Proven || s.Rollout.Failures > 0 {
+func (c currentRolloutRules) mustSuspendRollout(s *store.Service) bool {
+	if s.IsGlobal() || s.Proven || s.Rollout.Failures > 0 {
 		return false
 	}
 	return !s.Rollout.HasReadyTask && s.GetUpdatedCount() == 0 && len(s.Config.Retained) > 0 && s.HasOutdatedTasks()
 }
 
 // awaitsNewSlots reports whether fillSlots has yet to try a replica that belongs to the rollout.
-func (c *rolloutController) awaitsNewSlots(s *store.Service) bool {
-	return s.IsNextSlotInRollout() && !s.Blocked && !c.store.IsBelowLevel4()
+func (c currentRolloutRules) awaitsNewSlots(s *store.Service) bool {
+	return s.IsNextSlotInRollout() && !s.Blocked
 }
 
 // awaitsReadiness reports whether a rollout that has taken all the slots that it may needs a task to become ready.
@@ -78,13 +79,11 @@ func awaitsReadiness(s *store.Service) bool {
 }
 
 // getRolloutWakeTime returns the time of an active rollout's progress deadline, next batch or completion, or 0.
-func (c *rolloutController) getRolloutWakeTime(s *store.Service) int64 {
+func (c currentRolloutRules) getRolloutWakeTime(s *store.Service) int64 {
 	r, policy := &s.Rollout, s.GetRolloutPolicy()
 	switch {
 	case !r.IsActive() || r.AwaitsOperator():
 		return 0
-	case c.store.IsLevel1():
-		return r.ProgressClockMs + getLevel1WaitMs(s)
 	case awaitsReadiness(s):
 		return r.ProgressClockMs + spec.GetProgressDeadlineMs(policy) + selectDeadlineRules(c.store).getRolloutAllowanceMs(s)
 	case r.Stage != store.StageMonitoring:
@@ -98,14 +97,12 @@ func (c *rolloutController) getRolloutWakeTime(s *store.Service) int64 {
 
 // isMonitored reports whether the exit of t, the task of sl, counts against the active rollout: the first exit of each
 // updated slot does, until the rollout has completed.
-func (c *rolloutController) isMonitored(s *store.Service, t *store.Task, sl *store.Slot) bool {
+func (c currentRolloutRules) isMonitored(s *store.Service, t *store.Task, sl *store.Slot) bool {
 	switch r := &s.Rollout; {
 	case !r.IsActive():
 		return false
 	case r.WaitsFor(sl):
 		return true
-	case c.store.IsLevel1():
-		return t.Rollout == r.Number && c.store.ClockMs-t.RunningClockMs <= getLevel1MonitorMs(s.GetRolloutPolicy())
 	default:
 		// A slot of a superseded revision with the same task spec is updated too, although the rollout passes over it.
 		return s.GetSlotRevision(sl) != s.Config.GetStableRevision() && t.Template.RunsLike(s.Config.Template) &&
@@ -120,15 +117,20 @@ func (c *rolloutController) countRolloutFailure(s *store.Service, description st
 	}
 }
 
-func (c *rolloutController) failStalledRollout(s *store.Service) {
-	deadline := stable.FormatDuration(spec.GetProgressDeadlineMs(s.GetRolloutPolicy()))
-	reason := fmt.Sprintf("no progress for %s: %s", deadline, c.explainStalledRollout(s))
-	if s.Tasks.Lost > 0 && c.store.AreEvictionsPaused() && !c.store.IsLevel1() {
+func (c currentRolloutRules) failStalledRollout(s *store.Service) {
+	reason := c.describeStall(s)
+	if s.Tasks.Lost > 0 && c.store.AreEvictionsPaused() {
 		// A rollback would wait for the same workers.
 		c.failRollout(s, reason+"; "+c.store.ExplainPausedEvictions(), nil)
 		return
 	}
 	c.failRollout(s, reason, s.Config.Fallback)
+}
+
+// describeStall returns the reason for the failure of a rollout whose progress deadline has passed.
+func (c *rolloutController) describeStall(s *store.Service) string {
+	deadline := stable.FormatDuration(spec.GetProgressDeadlineMs(s.GetRolloutPolicy()))
+	return fmt.Sprintf("no progress for %s: %s", deadline, c.explainStalledRollout(s))
 }
 
 // failRollout pauses the rollout, and then rolls the service back to fallback, if that is set and its policy says so.
@@ -145,7 +147,7 @@ func (c *rolloutController) failRollout(s *store.Service, reason string, fallbac
 		c.effects.emitEvent("rollout.paused", s.GetName(), r.Message)
 		return
 	}
-	if err := c.checkFallback(s, fallback); err != nil {
+	if err := c.rules.checkFallback(s, fallback); err != nil {
 		// A key whose prefix covers only s can read this message.
 		conflict := rejection.RedactServiceNames(err.Error(), "another service", func(name string) bool { return name == s.GetName() })
 		r.Message += fmt.Sprintf("; it cannot return to revision %d: %s", fallback.GetRevision(), conflict)
@@ -164,10 +166,7 @@ func (c *rolloutController) failRollout(s *store.Service, reason string, fallbac
 
 // checkFallback refuses an automatic rollback during the transfer of a volume, and applies the checks of a manual rollback.
 // Those can fail only for an update that began below feature level 4, which did not reserve the ports of fallback.
-func (c *rolloutController) checkFallback(s *store.Service, fallback *api.Revision) error {
-	if c.store.IsBelowLevel4() {
-		return nil
-	}
+func (c currentRolloutRules) checkFallback(s *store.Service, fallback *api.Revision) error {
 	if err := c.volumes.checkRollback(s, fallback.GetSpec(), true); err != nil {
 		return err
 	}
@@ -176,33 +175,38 @@ func (c *rolloutController) checkFallback(s *store.Service, fallback *api.Revisi
 
 func (c *rolloutController) completeRollout(s *store.Service) {
 	c.store.MarkPolicyChanged(s)
-	r, next, isSuspended := s.Rollout, *s.Config, c.mustSuspendRollout(s)
+	r, next, isSuspended := s.Rollout, *s.Config, c.rules.mustSuspendRollout(s)
 	s.Rollout = store.Rollout{Number: r.Number, State: api.RolloutState_ROLLOUT_STATE_COMPLETED, Message: r.Message, Batch: r.Batch}
 	if r.IsRollingBack() {
 		s.Rollout.State = api.RolloutState_ROLLOUT_STATE_ROLLED_BACK
 	} else if r.Failures > 0 {
 		s.Rollout.Message = fmt.Sprintf("completed with %d failed tasks", r.Failures)
 	}
-	hasFailed := 2*r.Failures > s.GetDesiredCount() && !c.store.IsLevel1()
-	if !c.store.IsLevel1() {
-		if s.Rollout.Cause = r.Cause; !isSuspended {
-			s.FallbackReplicas = nil
-		}
-		s.Proven = s.Proven || (r.HasReadyTask || s.GetUpdatedCount() > 0) && !hasFailed
-		if s.IsGlobal() && s.PhaseCounts[store.PhaseUnplaced] > 0 {
-			s.Scan = store.Scan{Cause: r.Cause}
-			c.store.Queues.Enqueue(s)
-		}
-	}
+	hasFailed := c.rules.recordRolloutOutcome(s, r, isSuspended)
 	if (next.Fallback != nil || next.Retained != nil) && !isSuspended {
 		if !hasFailed {
 			next.Fallback = nil
 		}
 		next.Retained, s.RevisedSlots = nil, table.Set{}
 		c.store.SetConfig(s, &next)
-		retryUnplacedSlots(c.store, s)
+		c.revisions.rules.retryUnplacedSlots(s)
 	}
 	c.effects.emitEvent("rollout.completed", s.GetName(), fmt.Sprintf("revision %d", s.Config.Number))
+}
+
+// recordRolloutOutcome records whether the rollout r, which s has just completed, proves its revision. It reports whether most
+// tasks have failed.
+func (c currentRolloutRules) recordRolloutOutcome(s *store.Service, r store.Rollout, isSuspended bool) (hasFailed bool) {
+	if s.Rollout.Cause = r.Cause; !isSuspended {
+		s.FallbackReplicas = nil
+	}
+	hasFailed = 2*r.Failures > s.GetDesiredCount()
+	s.Proven = s.Proven || (r.HasReadyTask || s.GetUpdatedCount() > 0) && !hasFailed
+	if s.IsGlobal() && s.PhaseCounts[store.PhaseUnplaced] > 0 {
+		s.Scan = store.Scan{Cause: r.Cause}
+		c.store.Queues.Enqueue(s)
+	}
+	return hasFailed
 }
 
 // explainStalledRollout says what the first slot of the current batch waits for, or else an unready slot outside it.
@@ -212,13 +216,19 @@ func (c *rolloutController) explainStalledRollout(s *store.Service) string {
 			return c.scheduler.ExplainSlot(s, number)
 		}
 	}
-	if key, found := s.UnreadySlots.Max(); found && !c.store.IsLevel1() {
-		number := store.GetSlotNumber(key)
-		reason := c.scheduler.ExplainSlot(s, number)
-		if id := s.GetSlot(number).TaskID; id != 0 {
-			reason = c.scheduler.ExplainUnreadyTask(c.store.FindTask(id))
-		}
-		return "unready replicas use up the update parallelism: " + reason
+	return cmp.Or(c.rules.explainUnreadySlots(s), "waiting for the scheduler")
+}
+
+// explainUnreadySlots says what one of the unready slots of s waits for. It returns "" if all are ready.
+func (c currentRolloutRules) explainUnreadySlots(s *store.Service) string {
+	key, found := s.UnreadySlots.Max()
+	if !found {
+		return ""
 	}
-	return "waiting for the scheduler"
+	number := store.GetSlotNumber(key)
+	reason := c.scheduler.ExplainSlot(s, number)
+	if id := s.GetSlot(number).TaskID; id != 0 {
+		reason = c.scheduler.ExplainUnreadyTask(c.store.FindTask(id))
+	}
+	return "unready replicas use up the update parallelism: " + reason
 }

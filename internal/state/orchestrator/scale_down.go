@@ -17,7 +17,7 @@ func (c *replicaController) removeExcessSlots(s *store.Service) {
 			finishResizeStep(s)
 			continue
 		}
-		number, canaryNumber := c.findUnavailableSlot(s)
+		number, canaryNumber := c.rules.findUnavailableSlot(s)
 		if canaryNumber != 0 && number == 0 && s.Slots.Len() == int(s.Replicas)+1 {
 			// The batch must not take ready slots in place of the unready ones that were removed.
 			s.Rollout.BatchRemaining = 0
@@ -52,10 +52,7 @@ func (c *replicaController) removeExcessSlots(s *store.Service) {
 // It passes over the canary: the last slot of a batch whose revision has not had a ready task yet. Without that slot
 // the rollout would stop a ready task to try the same revision again. The canary stays, in addition to the replica
 // count, until its task is ready or has failed.
-func (c *replicaController) findUnavailableSlot(s *store.Service) (number, canaryNumber uint32) {
-	if c.store.IsLevel1() {
-		return 0, 0
-	}
+func (c currentReplicaRules) findUnavailableSlot(s *store.Service) (number, canaryNumber uint32) {
 	r := &s.Rollout
 	needsCanary := r.IsActive() && !r.HasReadyTask && r.Stage != store.StageMonitoring && r.Batch.Total == 1 && s.Replicas > 0
 	for number := range s.ListUnavailableSlots() {

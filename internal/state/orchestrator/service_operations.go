@@ -16,11 +16,8 @@ type SecretResolver func(name string) (version uint64, digest []byte, found bool
 
 // DeployService creates a service or replaces its spec, and returns its spec version.
 func (o *Orchestrator) DeployService(commandID certificate.Hash, operation *api.DeployService, secrets SecretResolver) (version uint64, err error) {
-	next, err := normalizeService(o.store, operation.GetSpec())
+	next, err := o.rules.normalizeService(operation.GetSpec())
 	if err != nil {
-		if !o.store.IsBelowLevel4() {
-			err = spec.HideVariableValues(operation.GetSpec(), err)
-		}
 		return 0, rejection.WrapInvalid(err)
 	}
 	existing, _ := o.store.FindServiceByName(next.GetName())
@@ -31,8 +28,8 @@ func (o *Orchestrator) DeployService(commandID certificate.Hash, operation *api.
 		}
 	}
 	next.Replicas = nil
-	if existing != nil && !o.store.IsBelowLevel4() {
-		secrets = keepStatedSecrets(existing.Config.Spec, operation.GetSpec(), secrets)
+	if existing != nil {
+		secrets = o.rules.keepStatedSecrets(existing.Config.Spec, operation.GetSpec(), secrets)
 	}
 	if err := cmp.Or(checkWriteMode(operation, existing), o.selectRuntime(existing, next), resolveSecrets(next, secrets),
 		o.checkReplicaQuota(next.GetName(), existing, replicas), o.checkSpecQuota(existing, next), o.store.CheckPortsAndNames(existing, next)); err != nil {
@@ -56,21 +53,15 @@ func (o *Orchestrator) DeployService(commandID certificate.Hash, operation *api.
 		return created.Version, nil
 	}
 	s := o.store.EditService(existing.GetIndex())
-	previousReplicas, beginsUpdate := s.Replicas, store.ReplacesTasks(s.Config.Spec, next) && !o.store.IsLevel1() && next.GetSchedule() == nil
-	previousRollout, previousSpec := s.Rollout.Number, s.Config.Spec
+	previousReplicas, previousRollout, previousSpec := s.Replicas, s.Rollout.Number, s.Config.Spec
 	revised, resized := o.updateSpec(s, next, cause), o.revisions.setReplicas(s, replicas, cause)
 	applyCanaryPolicy(s, previousSpec)
-	if s.Rollout.Number != previousRollout && !o.store.IsBelowLevel4() {
-		// The replicas that this deploy adds belong to its rollout.
-		s.Rollout.Replicas = replicas
-	}
-	if resized && beginsUpdate {
-		s.FallbackReplicas = cmp.Or(s.FallbackReplicas, new(previousReplicas))
-	} else if resized {
-		s.FallbackReplicas = nil
+	o.rules.addReplicasToRollout(s, previousRollout)
+	if resized {
+		o.rules.updateFallbackReplicas(s, previousSpec, previousReplicas)
 	}
 	if resized && !revised {
-		o.recordCountChange(s, previousReplicas, false)
+		o.rules.recordCountChange(s, previousReplicas, false)
 	}
 	if revised || resized {
 		o.revisions.incrementVersion(s)
@@ -80,6 +71,33 @@ func (o *Orchestrator) DeployService(commandID certificate.Hash, operation *api.
 	// A later deploy in this block must see the ingress ports.
 	o.store.PublishService(s)
 	return s.Version, nil
+}
+
+// normalizeService validates requested, and returns it with its defaults. An error quotes no value of a variable.
+func (currentOrchestratorRules) normalizeService(requested *api.ServiceSpec) (*api.ServiceSpec, error) {
+	next, err := spec.NormalizeService(requested)
+	if err != nil {
+		return nil, spec.HideVariableValues(requested, err)
+	}
+	return next, nil
+}
+
+// addReplicasToRollout follows a deploy. If that has superseded the rollout with previousRollout as its number, the replicas
+// that it adds belong to the new one.
+func (currentOrchestratorRules) addReplicasToRollout(s *store.Service, previousRollout uint32) {
+	if s.Rollout.Number != previousRollout {
+		s.Rollout.Replicas = s.Replicas
+	}
+}
+
+// updateFallbackReplicas follows a deploy that has changed the replica count. A rollback restores previousReplicas only if
+// that deploy has also begun an update.
+func (currentOrchestratorRules) updateFallbackReplicas(s *store.Service, previousSpec *api.ServiceSpec, previousReplicas uint32) {
+	if store.ReplacesTasks(previousSpec, s.Config.Spec) && s.Config.Spec.GetSchedule() == nil {
+		s.FallbackReplicas = cmp.Or(s.FallbackReplicas, new(previousReplicas))
+	} else {
+		s.FallbackReplicas = nil
+	}
 }
 
 func checkWriteMode(operation *api.DeployService, existing *store.Service) error {
@@ -105,7 +123,7 @@ func checkWriteMode(operation *api.DeployService, existing *store.Service) error
 
 // keepStatedSecrets returns a resolver that selects the version in current of each secret for which requested states a
 // version other than the newest. A spec that was read from the service thus does not undo the rollback of a secret.
-func keepStatedSecrets(current, requested *api.ServiceSpec, newest SecretResolver) SecretResolver {
+func (currentOrchestratorRules) keepStatedSecrets(current, requested *api.ServiceSpec, newest SecretResolver) SecretResolver {
 	inUse := preferSecretsOf(current, newest)
 	return func(name string) (version uint64, digest []byte, found bool) {
 		version, digest, found = newest(name)
@@ -134,8 +152,7 @@ func (o *Orchestrator) createService(next *api.ServiceSpec, replicas uint32, cau
 	s := o.store.InsertService(o.store.AllocateServiceID())
 	// A compare-and-set with the version of an earlier service of the same name must fail.
 	s.CreatedAtMs, s.Version = o.store.TimeMs, o.store.RemovedServiceVersion
-	first := &api.Revision{Revision: 1, Spec: next, CreatedAtMs: o.store.TimeMs, ChecksImageVolumes: checksImageVolumes(o.store, nil, next)}
-	first.Deployer = selectDeployer(o.store, nil, cause)
+	first := o.revisions.rules.makeRevision(1, nil, next, cause)
 	o.store.SetConfig(s, &store.ServiceConfig{ParsedRevision: store.ParseRevision(s.ID, first), Revisions: []*api.Revision{first}})
 	o.store.IndexName(s, true)
 	if next.GetSchedule() != nil {
@@ -184,18 +201,25 @@ func (o *Orchestrator) ScaleService(commandID certificate.Hash, operation *api.S
 		cause := o.acceptCommand(commandID)
 		s = o.store.EditService(s.GetIndex())
 		s.FallbackReplicas = nil
-		o.recordCountChange(s, s.Replicas, true)
+		o.rules.recordCountChange(s, s.Replicas, true)
 		o.revisions.setReplicas(s, operation.GetReplicas(), cause)
 		o.revisions.incrementVersion(s)
 		o.volumes.recordDesiredState(s, cause)
 		o.work.scheduleService(s, cause)
-	} else if s.FallbackReplicas != nil && !o.store.IsBelowLevel4() {
-		// The count no longer belongs to the unfinished update, so a rollback keeps it.
+	} else {
+		o.rules.confirmReplicaCount(s)
+	}
+	return s.Version, nil
+}
+
+// confirmReplicaCount applies a scale command that states the current count. That count then no longer belongs to an
+// unfinished update, so a rollback keeps it.
+func (o currentOrchestratorRules) confirmReplicaCount(s *store.Service) {
+	if s.FallbackReplicas != nil {
 		s = o.store.EditService(s.GetIndex())
 		s.FallbackReplicas = nil
 		o.store.UpdateFootprint(s, false)
 	}
-	return s.Version, nil
 }
 
 func (o *Orchestrator) findReplicatedService(name, action string) (*store.Service, error) {
@@ -253,24 +277,29 @@ func measureRevisionCost(stored *api.ServiceSpec) int { return 1 + stored.SizeVT
 func (o *Orchestrator) RollSecret(commandID certificate.Hash, name string, version uint64, digest []byte) (cost int) {
 	cause := o.acceptCommand(commandID)
 	for _, consumer := range slices.Collect(o.store.IterateSecretConsumers(name)) {
-		cost += o.rollEarlierCredentials(o.store.FindService(consumer.ID), name, version, digest, cause)
+		cost += o.rules.rollEarlierCredentials(o.store.FindService(consumer.ID), name, version, digest, cause)
 		current := o.store.FindService(consumer.ID).Config.Spec
 		next := setSecretVersion(current, name, version, digest)
 		if !next.EqualVT(current) {
 			cost += measureRevisionCost(next)
 			s := o.store.EditService(consumer.GetIndex())
-			if store.ReplacesTasks(current, next) || o.store.IsBelowLevel4() {
-				o.updateSpec(s, next, cause)
-				o.warnOfDeferredRotation(s, name)
-			} else {
-				// New registry credentials replace no task, so they neither retry a rollout nor clear its outcome.
-				o.revisions.addRevision(s, next, false, cause)
-			}
+			o.rules.applySecretVersion(s, next, name, cause)
 			o.revisions.incrementVersion(s)
 			o.work.scheduleService(s, cause)
 		}
 	}
 	return cost
+}
+
+// applySecretVersion makes next, which has a new version of the secret with name, the current spec.
+func (o currentOrchestratorRules) applySecretVersion(s *store.Service, next *api.ServiceSpec, name string, cause *api.Cause) {
+	if !store.ReplacesTasks(s.Config.Spec, next) {
+		// New registry credentials replace no task, so they neither retry a rollout nor clear its outcome.
+		o.revisions.addRevision(s, next, false, cause)
+		return
+	}
+	o.updateSpec(s, next, cause)
+	o.warnOfDeferredRotation(s, name)
 }
 
 // GetRevisionCost returns the cost of having stored the current spec of a service: one, and one for each whole KiB.

@@ -20,7 +20,7 @@ func (o *Orchestrator) ApplyStatusUpdate(statusUpdate *statepb.TaskStatusUpdate)
 	switch {
 	case t == nil:
 	case statusUpdate.GetExited() && t.IsStopping():
-		o.recordStoppedTask(t)
+		o.rules.recordStoppedTask(t)
 		o.rollouts.recordStopProgress(t)
 		o.tasks.deleteStoppedTask(t.ID, getJobOutcome(t, statusUpdate))
 	case statusUpdate.GetExited():
@@ -37,7 +37,7 @@ func (o *Orchestrator) ApplyStatusUpdate(statusUpdate *statepb.TaskStatusUpdate)
 		if !t.HasBeenReady() {
 			next.RunningClockMs = o.store.ClockMs
 		}
-		o.rollouts.stopUnreplacedPredecessor(o.store.WriteTask(t, &next))
+		o.rollouts.rules.stopUnreplacedPredecessor(o.store.WriteTask(t, &next))
 		o.store.Queues.Enqueue(o.store.EditServiceOf(t))
 	case statusUpdate.GetStarted() && !t.Started || statusUpdate.GetHealthy() && !t.Healthy:
 		next := *t
@@ -48,7 +48,7 @@ func (o *Orchestrator) ApplyStatusUpdate(statusUpdate *statepb.TaskStatusUpdate)
 		}
 		stored := o.store.WriteTask(t, &next)
 		if becameReady && !t.IsStopping() {
-			o.tasks.completeSlot(o.store.EditServiceOf(t), stored)
+			o.tasks.rules.completeSlot(o.store.EditServiceOf(t), stored)
 		}
 	}
 }
@@ -76,7 +76,7 @@ func (o *Orchestrator) applyExit(t *store.Task, statusUpdate *statepb.TaskStatus
 	completed := statusUpdate.GetExitCode() == 0 && s.Config.Spec.GetRestart().GetCondition() != api.RestartCondition_RESTART_CONDITION_ANY
 	previous := *s.GetSlot(t.Slot)
 	if previous.PredecessorID == t.ID {
-		if !completed || !spec.EqualsExceptSecretVersions(t.Template.Spec, s.GetSlotRevision(&previous).Template.Spec) || o.store.IsLevel1() {
+		if !completed || !o.rules.hasDoneSuccessorsWork(s, t) {
 			o.tasks.dropPredecessor(s, t.Slot)
 			return
 		}
@@ -86,8 +86,8 @@ func (o *Orchestrator) applyExit(t *store.Task, statusUpdate *statepb.TaskStatus
 	previous.AwaitedTaskID = 0
 	next := previous.Vacate(cause)
 	next.Rollout, next.Exempt = 0, false
-	next.Restart, next.Phase = o.planRestart(s, t, previous.Restart, statusUpdate.GetExitCode())
-	if statusUpdate.GetExitCode() != 0 && next.Phase == store.PhaseFinished && o.hasEndedInEviction(s, &previous) {
+	next.Restart, next.Phase = o.rules.planRestart(s, t, previous.Restart, statusUpdate.GetExitCode())
+	if statusUpdate.GetExitCode() != 0 && next.Phase == store.PhaseFinished && o.rules.hasEndedInEviction(s, &previous) {
 		next.Restart, next.Phase = &store.RestartState{WindowClockMs: o.store.ClockMs, DueClockMs: o.store.ClockMs}, store.PhaseDelayed
 	}
 	// A job that never had a process, as after a failed pull, can be retried without repeating any work.
@@ -96,30 +96,40 @@ func (o *Orchestrator) applyExit(t *store.Task, statusUpdate *statepb.TaskStatus
 		next.Restart.ExitRollout = 0
 	}
 	next.Moving = next.Moving && next.Phase == store.PhaseDelayed
-	if !o.store.IsLevel1() {
-		if next.Phase == store.PhaseFinished && next.PredecessorID != 0 && (completed || isLastRun || o.store.GetWorkerOf(next.PredecessorID).Evicted) {
-			o.tasks.stopTask(next.PredecessorID, cause, reasonOfWorker)
-			next.PredecessorID = 0
-		}
-		s.Proven = s.Proven || !s.Rollout.IsActive() && !s.Rollout.IsPaused() && o.revisions.provesRevision(s, t)
-		o.tasks.emitFailureEvent(s, next, description)
-	}
+	o.rules.finishExit(t, next, completed || isLastRun, description)
 	if o.store.ReservesForRestartOf(t) {
 		next.Reservation = store.NewReservation(store.GetWorkerIndex(t.ID), t.Template)
 	}
 	o.store.WriteSlot(s, t.Slot, next)
 
-	o.revisions.recordProgress(s, &previous, completed)
-	if !completed && o.rollouts.isMonitored(s, t, &previous) {
+	o.revisions.rules.recordProgress(s, &previous, completed)
+	if !completed && o.rollouts.rules.isMonitored(s, t, &previous) {
 		o.rollouts.countRolloutFailure(s, description)
 	}
-	if next.PredecessorID != 0 && s.Rollout.IsPaused() && !o.store.IsLevel1() {
-		o.revertSlot(s, t.Slot, cause)
+	if next.PredecessorID != 0 && s.Rollout.IsPaused() {
+		o.rules.revertSlot(s, t.Slot, cause)
 	}
 }
 
+// hasDoneSuccessorsWork reports whether the completed predecessor t had the task spec of its slot's revision, as in a move.
+func (currentOrchestratorRules) hasDoneSuccessorsWork(s *store.Service, t *store.Task) bool {
+	return spec.EqualsExceptSecretVersions(t.Template.Spec, s.GetSlotRevision(s.GetSlot(t.Slot)).Template.Spec)
+}
+
+// finishExit applies the consequences of the exit of t before next is stored as its slot. It stops a predecessor that a finished
+// slot no longer needs, records whether t has proved its revision, and reports a failure. isFinal is set if no task may repeat t.
+func (o currentOrchestratorRules) finishExit(t *store.Task, next *store.Slot, isFinal bool, description string) {
+	if next.Phase == store.PhaseFinished && next.PredecessorID != 0 && (isFinal || o.store.GetWorkerOf(next.PredecessorID).Evicted) {
+		o.tasks.stopTask(next.PredecessorID, next.Cause, reasonOfWorker)
+		next.PredecessorID = 0
+	}
+	s := o.store.EditServiceOf(t)
+	s.Proven = s.Proven || !s.Rollout.IsActive() && !s.Rollout.IsPaused() && o.revisions.provesRevision(s, t)
+	o.tasks.emitFailureEvent(s, next, description)
+}
+
 // revertSlot returns a slot whose start-first update has failed to the revision of its predecessor.
-func (o *Orchestrator) revertSlot(s *store.Service, number uint32, cause *api.Cause) {
+func (o currentOrchestratorRules) revertSlot(s *store.Service, number uint32, cause *api.Cause) {
 	sl := s.GetSlot(number)
 	switch revision := o.store.FindTask(sl.PredecessorID).Revision; {
 	case s.Config.ResolveRevision(revision) == s.GetSlotRevision(sl):
@@ -156,8 +166,6 @@ func describeExit(exit *api.TaskInfo) string {
 	return description
 }
 
-func (o *Orchestrator) recordStoppedTask(t *store.Task) {
-	if !o.store.IsLevel1() {
-		o.store.EditServiceOf(t).RecordStoppedTask(store.StoppedTask{ID: t.ID, Slot: t.GetPublicSlot()})
-	}
+func (o currentOrchestratorRules) recordStoppedTask(t *store.Task) {
+	o.store.EditServiceOf(t).RecordStoppedTask(store.StoppedTask{ID: t.ID, Slot: t.GetPublicSlot()})
 }

@@ -12,6 +12,7 @@ type taskController struct {
 	work      *workQueue
 	revisions *revisionController
 	volumes   volumeRules
+	rules     taskRules
 }
 
 // canReinstate reports whether a slot has no task, and a predecessor that may stay on its worker.
@@ -20,7 +21,7 @@ func (c *taskController) canReinstate(sl *store.Slot) bool {
 		return false
 	}
 	w := c.store.GetWorkerOf(sl.PredecessorID)
-	return c.mayKeepTasks(w) && !c.isExcluded(w, c.store.FindTask(sl.PredecessorID))
+	return c.mayKeepTasks(w) && !c.rules.isExcluded(w, c.store.FindTask(sl.PredecessorID))
 }
 
 // reinstate returns the slot with its predecessor as its task again.
@@ -69,7 +70,7 @@ func (c *taskController) continueAwaitingSlot(t *store.Task) {
 	sl := s.GetSlot(t.Slot)
 	if sl != nil && sl.AwaitedTaskID == t.ID {
 		next := *sl
-		next.AwaitedTaskID = c.findStoppingTask(w, s, t.Slot)
+		next.AwaitedTaskID = c.rules.findStoppingTask(w, s, t.Slot)
 		c.store.WriteSlot(c.store.EditServiceOf(t), t.Slot, next.Settle())
 		if next.AwaitedTaskID == 0 {
 			c.work.preparedTasks = append(c.work.preparedTasks, sl.TaskID)
@@ -81,7 +82,7 @@ func (c *taskController) continueAwaitingSlot(t *store.Task) {
 	}
 	next := store.Slot{Revision: sl.Revision, Rollout: sl.Rollout, Exempt: sl.Exempt || c.store.IsEvictedOrBypassed(w)}.Vacate(sl.Cause)
 	next.Moving, next.Restart = sl.Moving, sl.Restart
-	if id := c.findStoppingTask(w, s, t.Slot); id != 0 {
+	if id := c.rules.findStoppingTask(w, s, t.Slot); id != 0 {
 		next.Phase, next.PredecessorID = store.PhaseAwaitingExit, id
 	}
 	s = c.store.EditServiceOf(t)
@@ -91,12 +92,12 @@ func (c *taskController) continueAwaitingSlot(t *store.Task) {
 
 // findStoppingTask returns the newest task on w that a slot still has to wait for, or 0. The slot's last task may never
 // have started, because an earlier one is still stopping.
-func (c *taskController) findStoppingTask(w *store.Worker, s *store.Service, number uint32) (id uint64) {
-	if c.store.IsEvictedOrBypassed(w) || c.store.IsLevel1() {
+func (c currentTaskRules) findStoppingTask(w *store.Worker, s *store.Service, number uint32) (id uint64) {
+	if c.store.IsEvictedOrBypassed(w) {
 		return 0
 	}
 	for earlier := range w.Tasks.ListInSlot(s.ID, number) {
-		if earlier.IsStopping() && !c.isOverdue(earlier) {
+		if earlier.IsStopping() && !c.rules.isOverdue(earlier) {
 			id = earlier.ID
 		}
 	}
@@ -138,7 +139,7 @@ func (c *taskController) startTask(s *store.Service, number uint32, next store.S
 		c.volumes.recordRelease(s, t)
 	}
 	if r != s.Config.ParsedRevision {
-		c.revisions.revisitSlot(s, number, t.Cause)
+		c.revisions.rules.revisitSlot(s, number, t.Cause)
 	}
 }
 
@@ -148,7 +149,7 @@ func (c *taskController) stopTask(id uint64, cause *api.Cause, reason api.EndRea
 	if t == nil || t.IsStopping() {
 		return
 	}
-	c.revisions.recordProof(t)
+	c.revisions.rules.recordProof(t)
 	w := c.store.EditWorker(store.GetWorkerIndex(id))
 	c.store.MarkAssignmentChanged(w)
 	next := *t
@@ -183,9 +184,9 @@ func (c *taskController) mayKeepTasks(w *store.Worker) bool {
 
 // isExcluded reports whether the replicated task t must move because neither the constraints of its own revision nor the
 // current ones admit its worker w.
-func (c *taskController) isExcluded(w *store.Worker, t *store.Task) bool {
+func (c currentTaskRules) isExcluded(w *store.Worker, t *store.Task) bool {
 	config := c.store.FindService(t.Template.ServiceID).Config
-	return !c.store.IsLevel1() && !t.Template.Global && !config.Placement.Admits(w.Terms) && !config.ResolveRevision(t.Revision).Placement.Admits(w.Terms)
+	return !t.Template.Global && !config.Placement.Admits(w.Terms) && !config.ResolveRevision(t.Revision).Placement.Admits(w.Terms)
 }
 
 // isOutdated reports whether an assigned task differs from the current spec, or is on a worker that it excludes. A job
@@ -214,13 +215,14 @@ func (c *taskController) holdsSuccessor(s *store.Service, predecessorID uint64, 
 	case !r.Template.IsContainer || s.GetRolloutPolicy().GetStartFirst():
 		return false
 	}
-	if !c.store.IsBelowLevel5() && r != s.Config.ParsedRevision && predecessor.Template.RunsLike(r.Template) {
-		// A restart or a move keeps an earlier revision. No rollout waits for the slot, so endHold would cancel the successor.
-		return false
-	}
-	// An update of only the placement rules takes the task to a worker that may lack the image.
-	changesWorker := !c.store.IsBelowLevel3() && c.isOutdated(s, predecessorID) && !c.isExcluded(c.store.GetWorkerOf(predecessorID), predecessor)
-	return changesWorker || !predecessor.Template.RunsLike(r.Template)
+	return !predecessor.Template.RunsLike(r.Template) || c.rules.isPlacementUpdate(s, predecessor, r)
+}
+
+// isPlacementUpdate reports whether an update of only the placement rules replaces predecessor by a task of r, on a worker
+// that may lack the image. A restart or a move that keeps an earlier revision is none: no rollout waits for that slot, so
+// endHold would cancel the successor.
+func (c currentTaskRules) isPlacementUpdate(s *store.Service, predecessor *store.Task, r *store.ParsedRevision) bool {
+	return r == s.Config.ParsedRevision && c.isOutdated(s, predecessor.ID) && !c.rules.isExcluded(c.store.GetWorkerOf(predecessor.ID), predecessor)
 }
 
 // mustStopFirst reports whether a task of successor starts only after its predecessor has been stopped, even if that has
@@ -246,7 +248,7 @@ func (c *taskController) awaitLastTask(s *store.Service, number uint32, next sto
 	if w == nil || w.Index == workerIndex {
 		return false
 	}
-	if next.PredecessorID = c.findStoppingTask(w, s, number); next.PredecessorID == 0 {
+	if next.PredecessorID = c.rules.findStoppingTask(w, s, number); next.PredecessorID == 0 {
 		return false
 	}
 	next.Phase, next.Cause = store.PhaseAwaitingExit, store.DeferCause(next.Cause)
@@ -273,20 +275,23 @@ func (c *taskController) stopTaskImmediately(t *store.Task, cause *api.Cause, re
 }
 
 // completeSlot stops the predecessor of a task that has become ready, and lets the next move or batch begin.
-func (c *taskController) completeSlot(s *store.Service, t *store.Task) {
-	if !c.store.IsLevel1() {
-		if c.store.IsWorkerDown(store.GetWorkerIndex(t.ID)) {
-			// The reconciliation that follows the worker's return calls completeSlot again.
-			return
-		}
-		c.revisions.wakeRollout(s)
+func (c currentTaskRules) completeSlot(s *store.Service, t *store.Task) {
+	if c.store.IsWorkerDown(store.GetWorkerIndex(t.ID)) {
+		// The reconciliation that follows the worker's return calls completeSlot again.
+		return
 	}
+	c.revisions.wakeRollout(s)
+	c.finishReplacement(s, t)
+}
+
+// finishReplacement ends the move or the update in which the ready task t has started, if there is one.
+func (c *taskController) finishReplacement(s *store.Service, t *store.Task) {
 	next := *s.GetSlot(t.Slot)
 	if next.TaskID != t.ID || (next.PredecessorID == 0 && next.Rollout == 0 && !next.Moving) {
 		return
 	}
 	c.stopTask(next.PredecessorID, store.DeferCause(t.Cause), getReplacementReason(t))
-	c.revisions.recordProgress(s, &next, true)
+	c.revisions.rules.recordProgress(s, &next, true)
 	next.PredecessorID, next.Moving, next.Rollout = 0, false, 0
 	if next.Phase == store.PhaseStarting {
 		next.Phase = store.PhaseSteady

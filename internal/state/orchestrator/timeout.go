@@ -18,10 +18,7 @@ import (
 // timeoutPeriodMs is the time between two checks of a worker.
 const timeoutPeriodMs = 1 << 16
 
-func (c *workerController) checkTimeouts() {
-	if c.store.IsBelowLevel3() {
-		return
-	}
+func (c currentWorkerRules) checkTimeouts() {
 	for offset := uint32(0); offset < c.store.CountWorkerIndexes(); offset += timeoutPeriodMs {
 		c.checkTimeoutsFrom(offset)
 	}
@@ -56,7 +53,7 @@ func (c *workerController) checkTimeoutsOf(w *store.Worker) {
 	}
 	for _, id := range waitingIDs {
 		switch t := c.store.FindTask(id); {
-		case !c.tasks.isOverdue(t):
+		case !c.tasks.rules.isOverdue(t):
 		case t.IsStopping():
 			c.tasks.releaseAwaitingSlot(t)
 		default:
@@ -66,22 +63,20 @@ func (c *workerController) checkTimeoutsOf(w *store.Worker) {
 }
 
 // isOverdue reports whether t, which is stopping or unready, has had no status update for longer than its timeout.
-func (c *taskController) isOverdue(t *store.Task) bool {
-	if c.store.IsBelowLevel3() {
-		return false
-	}
+func (c currentTaskRules) isOverdue(t *store.Task) bool {
+	// An outage of the managers does not count, because a worker without a lease neither starts nor stops a task.
+	return c.store.ClockMs-t.UpdatedClockMs > c.getTimeoutMs(t)
+}
+
+// getTimeoutMs returns the longest wait for the next status update of t.
+func (c *taskController) getTimeoutMs(t *store.Task) int64 {
 	s := c.store.FindService(t.Template.ServiceID)
 	timeoutMs := spec.GetProgressDeadlineMs(s.Config.Spec.GetUpdate())
 	if sl := s.GetSlot(t.Slot); sl != nil && sl.Restart != nil && !t.IsStopping() {
 		// An image whose pull outlasts the timeout on every worker must start in the end.
 		timeoutMs <<= min(len(sl.Restart.FailedWorkers), maxTimeoutDoublings)
 	}
-	timeoutMs += spec.GetMaxStopMs(t.Template.Spec) + selectDeadlineRules(c.store).getStartAllowanceMs(t.Template.Spec)
-	if c.store.IsBelowLevel4() {
-		return c.store.TimeMs-t.UpdatedAtMs > timeoutMs
-	}
-	// An outage of the managers does not count, because a worker without a lease neither starts nor stops a task.
-	return c.store.ClockMs-t.UpdatedClockMs > timeoutMs
+	return timeoutMs + spec.GetMaxStopMs(t.Template.Spec) + selectDeadlineRules(c.store).getStartAllowanceMs(t.Template.Spec)
 }
 
 // replaceOverdueTask gives the slot of the unready task t to another worker, if one has room.

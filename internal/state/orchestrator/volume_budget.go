@@ -17,10 +17,8 @@ func (q *workQueue) chargeVolumeReads() {
 
 // chargeVolumeCheck adds the work of checking the volumes of a slot to the block's cost. The scheduler cannot, because queries
 // run the same checks.
-func (c *taskController) chargeVolumeCheck(template *store.Template, number uint32) {
-	if !c.store.IsBelowLevel4() {
-		readCount := c.store.MeasureVolumeCheck(template, number)
-		c.store.Block.Cost += store.SlotWriteCost * readCount
-		c.work.hasExpensiveVolumeCheck = c.work.hasExpensiveVolumeCheck || readCount > maxCheapVolumeReads
-	}
+func (c currentTaskRules) chargeVolumeCheck(template *store.Template, number uint32) {
+	readCount := c.store.MeasureVolumeCheck(template, number)
+	c.store.Block.Cost += store.SlotWriteCost * readCount
+	c.work.hasExpensiveVolumeCheck = c.work.hasExpensiveVolumeCheck || readCount > maxCheapVolumeReads
 }

@@ -239,14 +239,14 @@ func hasSharedPlugin(definition *api.VolumeDefinition) bool {
 
 func (objectRules) recordExit(*store.Task) {}
 
-// checksImageVolumes returns api.Revision.ChecksImageVolumes for the spec next that follows config, which may be nil. A rollback
+// checksImageVolumes returns api.Revision.ChecksImageVolumes for the spec next of s, which is nil for a new service. A rollback
 // or a new secret version keeps the value of the revision that it repeats, so it fails no task that has run before the raise.
-func checksImageVolumes(st *store.Store, config *store.ServiceConfig, next *api.ServiceSpec) bool {
-	if st.IsBelowLevel5() || next.GetJob() || !next.GetTask().IsContainer() {
+func checksImageVolumes(s *store.Service, next *api.ServiceSpec) bool {
+	if next.GetJob() || !next.GetTask().IsContainer() {
 		return false
 	}
-	if config != nil {
-		for _, earlier := range slices.Backward(append([]*api.Revision{config.Fallback}, config.Revisions...)) {
+	if s != nil {
+		for _, earlier := range slices.Backward(append([]*api.Revision{s.Config.Fallback}, s.Config.Revisions...)) {
 			if earlier != nil && !earlier.Spec.GetJob() &&
 				spec.EqualsExceptSecretVersions(spec.ClearVolumeKeys(earlier.Spec.GetTask()), spec.ClearVolumeKeys(next.GetTask())) {
 				return earlier.ChecksImageVolumes

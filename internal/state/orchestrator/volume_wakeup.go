@@ -11,7 +11,7 @@ import (
 const maxScannedMounts = 4096
 
 // scanWaiters begins or continues that scan.
-func (c *replicaController) scanWaiters() {
+func (c currentReplicaRules) scanWaiters() {
 	scan, block := &c.store.Volumes.Scan, &c.store.Block
 	scan.IsRequested, block.HasAffinityChange = scan.IsRequested || block.HasAffinityChange, false
 	for scan.IsPending() && block.ScannedMountCount < maxScannedMounts {

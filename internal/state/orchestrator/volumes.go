@@ -2,6 +2,7 @@ package orchestrator
 
 import (
 	"cmp"
+	"iter"
 	"math"
 
 	"github.com/quorate/quorate/api"
@@ -55,8 +56,8 @@ func (c *replicaController) placeRestrictedSlot(s *store.Service, number uint32,
 		return true
 	}
 	next.Phase, next.Cause = store.PhaseUnplaced, store.DeferCause(next.Cause)
-	next.AwaitedWorker, next.Reservation = affinity.GetAwaitedWorker(), cmp.Or(next.Reservation, c.planReservation(s, number, &next))
-	c.tasks.chargeVolumeCheck(s.GetSlotRevision(&next).Template, number)
+	next.AwaitedWorker, next.Reservation = affinity.GetAwaitedWorker(), cmp.Or(next.Reservation, c.rules.planReservation(s, number, &next))
+	c.tasks.rules.chargeVolumeCheck(s.GetSlotRevision(&next).Template, number)
 	c.store.WriteSlot(s, number, &next)
 	if next.Exempt && s.Rollout.WaitsFor(&next) {
 		c.store.Queues.Enqueue(s)
@@ -65,19 +66,24 @@ func (c *replicaController) placeRestrictedSlot(s *store.Service, number uint32,
 }
 
 // placeRestrictedSlots is placeRestrictedSlot for all vacant slots of r, when another one fits on no worker.
-func (c *replicaController) placeRestrictedSlots(s *store.Service, r *store.ParsedRevision) {
-	if !c.store.ClassifyData(r.Template).IsStateful() || c.store.IsBelowLevel3() {
+func (c currentReplicaRules) placeRestrictedSlots(s *store.Service, r *store.ParsedRevision) {
+	if !c.store.ClassifyData(r.Template).IsStateful() {
 		return
 	}
-	for key := store.MakePhaseKey(store.PhaseVacant); ; key++ {
-		var found bool
-		key, found = s.UnsteadySlots.Seek(key)
-		if !found || key >= store.MakePhaseKey(store.PhaseVacant+1) {
+	for number := range iterateVacantSlots(s, r) {
+		// A turn ends only after progress, because the next one starts at the first vacant slot again.
+		if c.placeRestrictedSlot(s, number, *s.GetSlot(number)) && !c.work.hasBudget() {
 			return
 		}
-		if number := store.GetSlotNumber(key); s.GetSlotRevision(s.GetSlot(number)) == r {
-			// A turn ends only after progress, because the next one starts at the first vacant slot again.
-			if c.placeRestrictedSlot(s, number, *s.GetSlot(number)) && !c.work.hasBudget() && !c.store.IsBelowLevel4() {
+	}
+}
+
+// iterateVacantSlots yields the numbers of the vacant slots of r. The caller may write slots meanwhile.
+func iterateVacantSlots(s *store.Service, r *store.ParsedRevision) iter.Seq[uint32] {
+	return func(yield func(uint32) bool) {
+		end := store.MakePhaseKey(store.PhaseVacant + 1)
+		for key, found := s.UnsteadySlots.Seek(store.MakePhaseKey(store.PhaseVacant)); found && key < end; key, found = s.UnsteadySlots.Seek(key + 1) {
+			if number := store.GetSlotNumber(key); s.GetSlotRevision(s.GetSlot(number)) == r && !yield(number) {
 				return
 			}
 		}
@@ -114,41 +120,16 @@ func (c *replicaController) wakeRestrictedSlot(waiter store.SlotReference, index
 	affinity := c.scheduler.FindAffinity(s.GetSlotRevision(sl), waiter.Number)
 	awaitsWorker := affinity.IsRestricted && affinity.GetAwaitedWorker() == index
 	canPrepare := c.volumes.canPrepareSlot(s, s.GetSlotRevision(sl), waiter.Number)
-	if canPrepare || !awaitsWorker || c.findRestrictedWorker(s, waiter.Number, sl) != nil || c.planReservation(s, waiter.Number, sl) != nil {
+	if canPrepare || !awaitsWorker || c.findRestrictedWorker(s, waiter.Number, sl) != nil || c.rules.planReservation(s, waiter.Number, sl) != nil {
 		s = c.store.EditService(waiter.ServiceIndex)
 		c.store.WriteSlot(s, waiter.Number, sl.Vacate(sl.Cause))
 		c.store.Queues.Enqueue(s)
 	}
 }
 
-// wakeAllRestrictedSlots is wakeRestrictedSlots for every awaited worker, if Block.HasAffinityChange is set. A slot is
-// indexed by one worker, but its affinity also depends on other workers, on other services and on the locations.
-func (c *replicaController) wakeAllRestrictedSlots() {
-	if !c.store.IsBelowLevel4() {
-		c.scanWaiters()
-		return
-	}
-	if !c.store.Block.HasAffinityChange {
-		return
-	}
-	c.store.Block.HasAffinityChange = false
-	for _, index := range c.store.Volumes.ListAwaitedWorkers() {
-		c.wakeRestrictedSlots(index)
-	}
-}
-
-// retryUnplacedSlots makes the unplaced slots of a replicated service vacant, because their revisions may have changed.
-func retryUnplacedSlots(st *store.Store, s *store.Service) {
-	if !st.IsBelowLevel5() {
-		// The scan has a budget.
-		st.Block.HasAffinityChange = st.Block.HasAffinityChange || s.PhaseCounts[store.PhaseUnplaced] > 0
-		return
-	}
-	for !s.IsGlobal() && s.PhaseCounts[store.PhaseUnplaced] > 0 {
-		number, sl := s.FindFirstSlot(store.PhaseUnplaced)
-		st.WriteSlot(s, number, sl.Vacate(sl.Cause))
-		st.Queues.Enqueue(s)
-	}
+// retryUnplacedSlots has the unplaced slots of s checked again, because their revisions may have changed. That scan has a budget.
+func (c currentRevisionRules) retryUnplacedSlots(s *store.Service) {
+	c.store.Block.HasAffinityChange = c.store.Block.HasAffinityChange || s.PhaseCounts[store.PhaseUnplaced] > 0
 }
 
 // MoveTask restarts a slot that has local volumes on another worker, with the volumes that it finds or creates there.

@@ -9,7 +9,7 @@ import (
 // wakeWaiters queues the blocked services that fit on a worker that was freed since the last call.
 func (c *workerController) wakeWaiters() {
 	c.replicas.finishDrains()
-	c.replicas.wakeAllRestrictedSlots()
+	c.replicas.rules.scanWaiters()
 	slices.Sort(c.store.Block.FreedWorkers)
 	freedWorkers := slices.Compact(c.store.Block.FreedWorkers)
 	waiters := c.store.NewWakeList(freedWorkers)
@@ -26,15 +26,15 @@ func (c *workerController) wakeWaiters() {
 		c.replicas.wakeGlobalSlots(w)
 		if w = c.store.Workers.Get(index); w.IsSchedulable() {
 			waiters.WakeGroups(w, func(r *store.ParsedRevision) bool { return c.scheduler.HasRoom(w, r, 0) })
-			c.wakeHolds(w)
+			c.rules.wakeHolds(w)
 		}
 	}
 	c.store.Block.FreedWorkers = c.store.Block.FreedWorkers[:0]
 }
 
 // wakeHolds queues the blocked services whose next task fits on w in place of its predecessor, which WakeGroups ignores.
-func (c *workerController) wakeHolds(w *store.Worker) {
-	if c.store.IsBelowLevel3() || c.store.WaitGroups.Len() == 0 || c.store.VacantPredecessors.Get(w.Index) == 0 {
+func (c currentWorkerRules) wakeHolds(w *store.Worker) {
+	if c.store.WaitGroups.Len() == 0 || c.store.VacantPredecessors.Get(w.Index) == 0 {
 		return
 	}
 	for t := range w.Tasks.All() {

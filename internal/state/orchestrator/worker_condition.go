@@ -41,7 +41,7 @@ func (o *Orchestrator) SetWorkerCondition(condition *statepb.WorkerCondition) {
 	o.store.SetWorkerStatus(w, next)
 	o.emitProblemEvent(w, previousProblem)
 	o.volumes.recordStoreStatus(w)
-	o.finishTunnelUpgrade()
+	o.rules.finishTunnelUpgrade()
 	o.leaveOutgrownFullMesh()
 	w.ReserveResources(store.Resources{}, 0)
 	o.store.WorkerSets.PublishLoad(w)

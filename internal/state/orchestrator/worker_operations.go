@@ -76,7 +76,7 @@ func (o *Orchestrator) UpdateWorker(commandID certificate.Hash, operation *api.U
 	if next == w.WorkerStatus {
 		return nil
 	}
-	o.workers.recordCommandCause(w, &next, o.acceptCommand(commandID))
+	o.workers.rules.recordCommandCause(w, &next, o.acceptCommand(commandID))
 	o.store.SetWorkerStatus(o.store.EditWorker(w.Index), next)
 	o.work.foregroundWorkers = append(o.work.foregroundWorkers, w.Index)
 	return nil
@@ -123,7 +123,7 @@ func (o *Orchestrator) RemoveWorker(commandID certificate.Hash, operation *api.R
 	}
 	cause := o.acceptCommand(commandID)
 	w = o.store.EditWorker(w.Index)
-	o.replicas.recordWorkerRemoval(w)
+	o.replicas.rules.recordWorkerRemoval(w)
 	o.volumes.removeWorkerTasks(w, operation.GetForce(), cause)
 	for serviceIndex := range o.store.GlobalServices.All() {
 		if o.store.Services.Get(serviceIndex).GetSlot(w.Index+1) != nil {
@@ -134,7 +134,7 @@ func (o *Orchestrator) RemoveWorker(commandID certificate.Hash, operation *api.R
 	o.store.MarkAssignmentChanged(w)
 	o.store.RecordRemoval(w)
 	o.store.SetWorkerStatus(w, store.WorkerStatus{})
-	o.finishTunnelUpgrade()
+	o.rules.finishTunnelUpgrade()
 	o.leaveOutgrownFullMesh()
 	o.store.Block.HasAffinityChange = true
 	return w.Index, nil
@@ -154,15 +154,7 @@ func (o *Orchestrator) SetWorkerDown(index uint32) {
 		return
 	}
 	wasPaused := o.store.AreEvictionsPaused()
-	next := w.WorkerStatus
-	next.Down, next.EvictionClockMs = true, o.store.ClockMs+store.EvictionDelayMs
-	if !o.store.IsBelowLevel3() {
-		next.DownAtMs = o.store.TimeMs
-	}
-	if next.ReconcileCause == nil && !o.store.IsLevel1() {
-		next.ReconcileCause = &api.Cause{Kind: api.CauseKind_CAUSE_KIND_WORKER_DOWN, Worker: w.Spec.GetName()}
-	}
-	o.store.SetWorkerStatus(o.store.EditWorker(index), next)
+	o.store.SetWorkerStatus(o.store.EditWorker(index), o.workers.rules.makeDownStatus(w))
 	o.effects.emitEvent("worker.down", w.Spec.GetName(), "")
 	if !wasPaused && o.store.AreEvictionsPaused() {
 		o.effects.emitEvent("evictions.paused", "", fmt.Sprintf("%d of %d workers are down", o.store.Totals.DownWorkers, o.store.Workers.Len()))
@@ -176,12 +168,26 @@ func (o *Orchestrator) SetWorkerUp(index uint32) {
 		return
 	}
 	o.workers.recordReturn(w)
+	o.store.SetWorkerStatus(o.store.EditWorker(index), o.workers.rules.makeUpStatus(w))
+	o.effects.emitEvent("worker.up", w.Spec.GetName(), "")
+}
+
+// makeDownStatus returns the status of w after it has gone down in this block.
+func (c currentWorkerRules) makeDownStatus(w *store.Worker) store.WorkerStatus {
 	next := w.WorkerStatus
-	next.Down, next.Evicted, next.EvictionClockMs, next.DownAtMs = false, false, 0, 0
-	next.ReturnClockMs = getReturnClockMs(o.store)
+	next.Down, next.DownAtMs, next.EvictionClockMs = true, c.store.TimeMs, c.store.ClockMs+store.EvictionDelayMs
+	if next.ReconcileCause == nil {
+		next.ReconcileCause = &api.Cause{Kind: api.CauseKind_CAUSE_KIND_WORKER_DOWN, Worker: w.Spec.GetName()}
+	}
+	return next
+}
+
+// makeUpStatus returns the status of w after it has returned in this block.
+func (c currentWorkerRules) makeUpStatus(w *store.Worker) store.WorkerStatus {
+	next := w.WorkerStatus
+	next.Down, next.Evicted, next.EvictionClockMs, next.DownAtMs, next.ReturnClockMs = false, false, 0, 0, c.store.ClockMs
 	if next.ReconcileCause == nil {
 		next.ReconcileCause = &api.Cause{Kind: api.CauseKind_CAUSE_KIND_WORKER_UP, Worker: w.Spec.GetName()}
 	}
-	o.store.SetWorkerStatus(o.store.EditWorker(index), next)
-	o.effects.emitEvent("worker.up", w.Spec.GetName(), "")
+	return next
 }

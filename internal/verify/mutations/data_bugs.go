@@ -65,7 +65,7 @@ var dataBugs = []plantedBug{
 	},
 	{
 		name: "a wait for a silent worker has no timeout", file: "internal/state/orchestrator/orchestrator.go",
-		original:    "o.workers.checkTimeouts()",
+		original:    "o.workers.rules.checkTimeouts()",
 		replacement: "",
 		test:        "internal/state/orchestrator TestSilentWorkerCannotStallTheDrainOfAnotherWorker",
 	},
