@@ -175,7 +175,7 @@ func (c accessController) joinWorker(request *request, join *api.JoinWorker) err
 	case spec.Gpus > 0:
 		return rejection.New(denied, "a joining worker cannot state GPUs: an administrator sets them with 'node update --gpus'")
 	}
-	if err := c.checkJoinProof(request, join); err != nil {
+	if err := c.getContextRules().checkJoinProof(request, join); err != nil {
 		return err
 	}
 	spec = spec.CloneVT()

@@ -21,13 +21,17 @@ import (
 func (s *State) canApplyInPlace(request *request) bool {
 	operation := request.command.Body.Operations[0]
 	switch {
-	case request.isDryRun() || s.needsVolumeAdmission(operation):
+	case request.isDryRun() || s.getRules().needsVolumeAdmission(operation):
 		return false
-	case s.isBounded(request.signer):
+	case s.getRules().isBounded(request.signer):
 		return s.isScaleWithinBounds(request.signer.operator, operation.GetScaleService())
-	case s.IsBelowLevel3():
-		return true
-	case operation.GetDeployService() != nil:
+	}
+	return s.getRules().isSpecAdmissionCertain(operation)
+}
+
+// isSpecAdmissionCertain reports whether applyAdmittedOperation rejects no spec that operation produces.
+func (s currentRules) isSpecAdmissionCertain(operation *api.Operation) bool {
+	if operation.GetDeployService() != nil {
 		requested := operation.GetDeployService().GetSpec()
 		grant, _ := s.grants.Get(requested.GetName())
 		return len(s.getPermissionRules().listMissing(requested.GetTask(), grant.GetPermissions())) == 0 &&
@@ -38,10 +42,10 @@ func (s *State) canApplyInPlace(request *request) bool {
 
 // checkCommandOutcome checks the state after, to which all operations of request have led from before.
 func checkCommandOutcome(before, after *State, request *request) error {
-	if err := after.admitVolumes(before, request); err != nil {
+	if err := after.getRules().admitVolumes(before, request); err != nil {
 		return err
 	}
-	if before.isBounded(request.signer) {
+	if before.getRules().isBounded(request.signer) {
 		if err := checkQuotas(before, after, request); err != nil {
 			return err
 		}
@@ -68,9 +72,9 @@ func (r *request) checkDryRunPosition() error {
 
 // applyAdmittedOperation applies operation, and checks every spec that it has produced. After an error, s must be
 // discarded unless canApplyInPlace is true.
-func (s *State) applyAdmittedOperation(request *request, operation *api.Operation) error {
+func (s currentRules) applyAdmittedOperation(request *request, operation *api.Operation) error {
 	definition := findDefinition(operation)
-	if definition.flags&flagProducesSpecs == 0 || s.IsBelowLevel3() {
+	if definition.flags&flagProducesSpecs == 0 {
 		return s.applyBoundedOperation(request, operation)
 	}
 	target := definition.getTarget(operation)
@@ -78,7 +82,7 @@ func (s *State) applyAdmittedOperation(request *request, operation *api.Operatio
 	if err := s.applyBoundedOperation(request, operation); err != nil {
 		return err
 	}
-	admission := specAdmission{state: s, request: request, signer: s.getAuthority(request.signer.operator)}
+	admission := specAdmission{state: s.State, request: request, signer: s.getAuthority(request.signer.operator)}
 	if operation.GetPutSecret() != nil {
 		return admission.admitSecretConsumers(target)
 	}
@@ -87,7 +91,7 @@ func (s *State) applyAdmittedOperation(request *request, operation *api.Operatio
 		secrets := s.getSecrets()
 		s.orchestrator.RestoreFallback(previous, secrets.resolveSecret, secrets.listRegistryCredentials(target), func(fallback *api.ServiceSpec) bool {
 			// A fallback counts against the quotas, and must not get the deploy rejected.
-			return admission.checkGrant(fallback) == nil && (!s.isBounded(request.signer) || !store.ExceedsFootprint(fallback.Task, produced.Task))
+			return admission.checkGrant(fallback) == nil && (!s.getRules().isBounded(request.signer) || !store.ExceedsFootprint(fallback.Task, produced.Task))
 		})
 		request.scanCost += s.orchestrator.TakeScanCost()
 		admission.warnOfRejectedLabels(produced)

@@ -36,9 +36,9 @@ func (c *clusterContext) validateBounds(operator *api.Operator) error {
 	return err
 }
 
-func (s *State) isBounded(signer signer) bool {
+func (currentRules) isBounded(signer signer) bool {
 	role := signer.operator.GetRole()
-	return (role == api.Role_ROLE_SCALER || role == api.Role_ROLE_DEPLOYER) && !s.IsLevel1()
+	return role == api.Role_ROLE_SCALER || role == api.Role_ROLE_DEPLOYER
 }
 
 // isScaleWithinBounds spares most scale commands the fork, which would nearly double their cost. It is true only if the
@@ -148,7 +148,7 @@ func (s *State) measureUsage(prefix string, includeSecrets bool) (result usage) 
 			}
 			if s.getStore().GetScope(prefix).Covers(name) {
 				result[resourceSecrets]++
-				result[resourceSecretBytes] += int64(sumCiphertextBytes(stored.Versions) + s.measureLabelBytes(stored.Labels))
+				result[resourceSecretBytes] += int64(sumCiphertextBytes(stored.Versions) + s.getContextRules().measureLabelBytes(stored.Labels))
 			}
 		}
 	}
@@ -227,7 +227,7 @@ func checkQuotas(before, after *State, request *request) error {
 			// Tasks that are slow to stop must not accumulate, so above their quota no further ones start.
 			previous[store.ResourceStoppingTasks] = 0
 		}
-		if slices.ContainsFunc(operations, before.needsVolumeAdmission) || next[store.ResourceReplicas] > previous[store.ResourceReplicas] {
+		if slices.ContainsFunc(operations, before.getRules().needsVolumeAdmission) || next[store.ResourceReplicas] > previous[store.ResourceReplicas] {
 			// The scheduler creates copies after the command, so above their quota none may ask for further ones.
 			previous[store.ResourceCopies] = 0
 		}
@@ -264,21 +264,4 @@ func (s *State) explainQuota(resource int, quota int64) string {
 		return "; the second tasks of a start-first update count too"
 	}
 	return ""
-}
-
-// fitQuotasToUsage runs when level 1, which has no default quotas, ends. It lets every prefix grow to twice its usage.
-func (s *State) fitQuotasToUsage() {
-	for _, operator := range s.operators.listMatching(func(operator *api.Operator) bool {
-		return operator.ServicePrefix != "" && s.isBounded(signer{operator: operator})
-	}) {
-		used, quota := s.measureUsage(operator.ServicePrefix, true), s.getQuota(operator)
-		operator = operator.CloneVT()
-		operator.Bounds = &api.OperatorBounds{}
-		for resource, field := range listQuotaFields(operator.Bounds) {
-			if field != nil && 2*used[resource] > max(quota[resource], 0) {
-				*field = uint64(min(2*used[resource], maxQuota))
-			}
-		}
-		s.getAccess().setOperator(operator)
-	}
 }

@@ -47,7 +47,7 @@ func (c sessionController) cancelCommand(request *request, commandID []byte) err
 	// Cluster time may lag after an outage. The canceled command was signed before this one's session expires.
 	expiresAtMs := request.command.Session.ExpiresAtMs + api.MaxSessionLifetime.Milliseconds()
 	c.cancellations.Set(encodeCancellationKey(scope, commandID), &statepb.Cancellation{ExpiresAtMs: expiresAtMs})
-	if c.protectsAdministrators() {
+	if c.getContextRules().protectsAdministrators() {
 		// The record of anySigner does not match the administrator's own commands either.
 		c.cancellations.Set(encodeCancellationKey(request.command.Signer, commandID), &statepb.Cancellation{ExpiresAtMs: expiresAtMs})
 	}
@@ -56,8 +56,8 @@ func (c sessionController) cancelCommand(request *request, commandID []byte) err
 
 // protectsAdministrators reports whether an administrator's votes on proposals are exempt from the cancellations of
 // others. A faulty leader can reveal a command's ID and delay it, so the thief of one key could block its own removal.
-func (c *clusterContext) protectsAdministrators() bool {
-	return !c.IsBelowLevel3() && c.getApprovalThreshold() > 1
+func (c currentContextRules) protectsAdministrators() bool {
+	return c.getApprovalThreshold() > 1
 }
 
 func isProposalVote(operation *api.Operation) bool {
@@ -73,7 +73,7 @@ func (c sessionController) isCanceled(command *Command) bool {
 	}
 	// A vote beside other operations would exempt those too.
 	operations := command.Body.Operations
-	isExempt := c.protectsAdministrators() && len(operations) == 1 && isProposalVote(operations[0])
+	isExempt := c.getContextRules().protectsAdministrators() && len(operations) == 1 && isProposalVote(operations[0])
 	return !isExempt && c.cancellations.Has(encodeCancellationKey(anySigner, command.ID[:]))
 }
 

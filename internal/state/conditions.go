@@ -11,29 +11,25 @@ import (
 
 // copyConditions returns the conditions of a report that are within the limits, without unknown fields.
 func (c witnessController) copyConditions(conditions []*statepb.WorkerCondition) (copies []*statepb.WorkerCondition) {
-	maxBytes := statepb.MaxConditionBytes
-	if c.IsBelowLevel3() {
-		maxBytes = statepb.Level2MaxConditionBytes
-	} else if c.IsBelowLevel5() {
-		maxBytes = statepb.Level4MaxConditionBytes
-	}
 	for _, condition := range statepb.LimitConditions(conditions, c.IsBelowLevel5()) {
-		if condition != nil && condition.SizeVT() <= maxBytes {
-			copies = append(copies, &statepb.WorkerCondition{
-				WorkerKey: condition.WorkerKey, LacksLease: condition.LacksLease, HasDuplicateAgent: condition.HasDuplicateAgent,
-				CpuMillis: condition.CpuMillis, MemoryMib: condition.MemoryMib, Address: condition.Address, Runtime: condition.Runtime,
-				LacksEngine: condition.LacksEngine, Tunnel: copyTunnel(condition.Tunnel), Problem: spec.NormalizeProblem(condition.Problem),
-				HasStopped: condition.HasStopped && !c.IsBelowLevel4(),
-			})
-			if copied := copies[len(copies)-1]; !c.IsBelowLevel5() {
-				copied.Architecture = condition.Architecture
-				if condition.VolumeStore != nil {
-					copied.VolumeStore = spec.NormalizeStoreStatus(condition.VolumeStore)
-				}
-			}
+		if condition != nil && condition.SizeVT() <= c.getFormat().maxConditionBytes {
+			copies = append(copies, c.getContextRules().copyCondition(condition))
 		}
 	}
 	return copies
+}
+
+func (currentContextRules) copyCondition(condition *statepb.WorkerCondition) *statepb.WorkerCondition {
+	copied := &statepb.WorkerCondition{
+		WorkerKey: condition.WorkerKey, LacksLease: condition.LacksLease, HasDuplicateAgent: condition.HasDuplicateAgent,
+		CpuMillis: condition.CpuMillis, MemoryMib: condition.MemoryMib, Address: condition.Address, Runtime: condition.Runtime,
+		LacksEngine: condition.LacksEngine, Tunnel: copyTunnel(condition.Tunnel), Problem: spec.NormalizeProblem(condition.Problem),
+		HasStopped: condition.HasStopped, Architecture: condition.Architecture,
+	}
+	if condition.VolumeStore != nil {
+		copied.VolumeStore = spec.NormalizeStoreStatus(condition.VolumeStore)
+	}
+	return copied
 }
 
 func copyTunnel(tunnel *api.WorkerTunnel) *api.WorkerTunnel {

@@ -68,7 +68,7 @@ func (s *State) newEventSelection(reader authority, query *api.Query) (history.S
 		Streams: defaultStreams, AfterNumber: query.AfterEvent, BeforeNumber: query.BeforeEvent, SinceMs: query.SinceMs, UntilMs: query.UntilMs,
 	}
 	switch {
-	case query.Stream < 0 || int(query.Stream) > s.countStreams():
+	case query.Stream < 0 || int(query.Stream) > s.getFormat().streamCount:
 		return selection, fmt.Errorf("event stream %d is unknown", int32(query.Stream))
 	case query.Stream != api.EventStream_EVENT_STREAM_UNSPECIFIED:
 		selection.Streams = []api.EventStream{query.Stream}
@@ -100,7 +100,7 @@ func (s *State) newEventSelection(reader authority, query *api.Query) (history.S
 }
 
 // queryEvents puts one page of the events that query selects into result.
-func (s *State) queryEvents(archive history.Archive, reader authority, query *api.Query, result *api.QueryResult) error {
+func (s currentRules) queryEvents(archive history.Archive, reader authority, query *api.Query, result *api.QueryResult) error {
 	selection, err := s.newEventSelection(reader, query)
 	if err != nil {
 		return err

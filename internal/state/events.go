@@ -5,6 +5,7 @@ import (
 	"strings"
 
 	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/state/rejection"
 	"github.com/quorate/quorate/internal/state/stable"
 )
@@ -64,15 +65,11 @@ func (s *State) appendEvent(class eventClass, event *api.Event) {
 }
 
 // storeEvents moves the queued events to the history.
-func (s *State) storeEvents() {
-	if s.IsLevel1() {
-		s.storeLevel1Events()
-	} else {
-		s.migrateLevel1Events()
-		for _, queued := range s.newEvents {
-			queued.event.Stream = selectStream(queued.class, queued.event)
-			s.history.Append(queued.event)
-		}
+func (s currentRules) storeEvents() {
+	s.migrateLevel1Events()
+	for _, queued := range s.newEvents {
+		queued.event.Stream = selectStream(queued.class, queued.event)
+		s.history.Append(queued.event)
 	}
 	s.newEvents = nil
 }
@@ -100,11 +97,13 @@ func (s *State) revokesKey(operation *api.Operation) bool {
 		proposal, _ := s.proposals.Get(string(approve.Id))
 		changes = proposal.GetChanges()
 	}
-	if len(changes) > 0 && !s.IsBelowLevel4() {
-		// maxOpenProposals bounds the events of such proposals, because a withdrawal needs a budget.
-		return !slices.ContainsFunc(changes, func(change *api.AccessChange) bool { return !s.revokesKey(change.ToOperation()) })
-	}
-	return operation.GetRemoveOperator() != nil || operation.GetRevokeJoinToken() != nil
+	return operation.GetRemoveOperator() != nil || operation.GetRevokeJoinToken() != nil || s.getRules().proposesOnlyRevocations(changes)
+}
+
+// proposesOnlyRevocations reports whether changes is not empty, and revokesKey holds for each. maxOpenProposals bounds the events
+// of such proposals, because a withdrawal needs a budget.
+func (s currentRules) proposesOnlyRevocations(changes []*api.AccessChange) bool {
+	return len(changes) > 0 && !slices.ContainsFunc(changes, func(change *api.AccessChange) bool { return !s.revokesKey(change.ToOperation()) })
 }
 
 // recordCommandEvents appends one event for each operation of an applied command, or one for a rejected command.
@@ -140,11 +139,15 @@ func (s *State) recordCommandEvents(request *request, result *api.Result) {
 	}
 	for _, queued := range events {
 		queued.event.CommandId = result.CommandId
-		if s.appendEvent(queued.class, queued.event); !s.IsLevel1() {
-			queued.event.Stream = selectStream(queued.class, queued.event)
-			s.history.ChargeBudget(signer, queued.event)
-		}
+		s.appendEvent(queued.class, queued.event)
+		s.getRules().chargeEvent(signer, queued)
 	}
+}
+
+// chargeEvent assigns the event of a command to its stream, and takes it from the budget of signer there.
+func (s currentRules) chargeEvent(signer certificate.PublicKey, queued queuedEvent) {
+	queued.event.Stream = selectStream(queued.class, queued.event)
+	s.history.ChargeBudget(signer, queued.event)
 }
 
 // isEventVisible limits an operator with a prefix to its own commands and to events about its services and secrets.

@@ -9,6 +9,7 @@ import (
 	"github.com/quorate/quorate/internal/state/query"
 	"github.com/quorate/quorate/internal/state/rejection"
 	"github.com/quorate/quorate/internal/state/spec"
+	"github.com/quorate/quorate/internal/state/store"
 )
 
 // MaxGrants is the most services that can have a grant.
@@ -25,13 +26,8 @@ type permissionRules struct {
 var currentPermissionRules = permissionRules{spec.NormalizePermissions, spec.ListMissingPermissions}
 
 func (c *clusterContext) getPermissionRules() permissionRules {
-	switch {
-	case c.IsBelowLevel3():
-		return level2PermissionRules
-	case c.IsBelowLevel5():
-		return level4PermissionRules
-	}
-	return currentPermissionRules
+	return store.SelectByLevel(c.membership.FeatureLevel,
+		level2PermissionRules, level2PermissionRules, level4PermissionRules, level4PermissionRules, currentPermissionRules)
 }
 
 // listUncovered returns the permissions beyond granted that the containers of a service use, or may start with.

@@ -1,6 +1,7 @@
 package state
 
 import (
+	"bufio"
 	"cmp"
 	"encoding/binary"
 	"iter"
@@ -8,12 +9,15 @@ import (
 	"strings"
 
 	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/internal/state/history"
+	"github.com/quorate/quorate/internal/state/orchestrator"
 	"github.com/quorate/quorate/internal/state/table"
 )
 
 // At feature level 1, the state holds the newest eventsPerClass events of each class, and nothing older.
 
-func (s *State) storeLevel1Events() {
+func (s level1Rules) storeEvents() {
 	for _, queued := range s.newEvents {
 		trail := &s.events[queued.class]
 		if trail.Set(queued.event.Number, queued.event); trail.Len() > eventsPerClass {
@@ -21,6 +25,24 @@ func (s *State) storeLevel1Events() {
 			trail.Delete(oldest)
 		}
 	}
+	s.newEvents = nil
+}
+
+func (level1Rules) writeTaskEvents([]orchestrator.TaskChange) {}
+
+func (level1Rules) chargeEvent(certificate.PublicKey, queuedEvent) {}
+
+func (level1Rules) sealHistory(*bufio.Writer) []*history.Segment { return nil }
+
+func (level1Rules) addHistoryToHash() {}
+
+func (level1Rules) writeHistory(*table.Writer) {}
+
+func (s level1Rules) readHistory(*table.Reader) { s.history = history.New() }
+
+func (s level1Rules) queryEvents(_ history.Archive, reader authority, query *api.Query, result *api.QueryResult) error {
+	result.Events, result.NextPageToken = fillPage(s.listLevel1Events(reader, query), 0)
+	return nil
 }
 
 // migrateLevel1Events moves the trails to the history, in the block that raises the feature level.

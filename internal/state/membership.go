@@ -253,40 +253,5 @@ func (s *State) setFeatureLevel(request *request, level uint32) error {
 				manager.Name, level, reportLifetimeMs/1000)
 		}
 	}
-	if level >= 5 && s.IsBelowLevel5() {
-		if err := s.raiseToLevel5(request); err != nil {
-			return err
-		}
-	}
-	s.raiseFeatureLevel(request, level)
-	return nil
-}
-
-// raiseFeatureLevel activates level, and migrates the state. Only raiseToLevel5 may pass from below level 5 to it.
-func (s *State) raiseFeatureLevel(request *request, level uint32) {
-	wasLevel1, wasBelowLevel3, wasBelowLevel4 := s.IsLevel1(), s.IsBelowLevel3(), s.IsBelowLevel4()
-	s.membership = s.membership.CloneVT()
-	s.membership.FeatureLevel = level
-	if wasBelowLevel3 && !wasLevel1 && level >= 4 {
-		s.orchestrator.RaiseFeatureLevel(3)
-		s.orchestrator.RestoreLevel2Locations(s.history.ListUnsealedEvents(api.EventStream_EVENT_STREAM_SCALE_DOWNS))
-	}
-	s.orchestrator.RaiseFeatureLevel(level)
-	if wasBelowLevel3 && !s.IsBelowLevel3() {
-		s.getStore().RecountPrefixes()
-		s.migrateLevel2Access(request)
-	}
-	if wasLevel1 && !s.IsLevel1() {
-		s.fitQuotasToUsage()
-	}
-	if wasBelowLevel4 && !s.IsBelowLevel4() {
-		if wasBelowLevel3 {
-			s.getStore().UnconfirmRemovedSlots(s.history.ListUnsealedEvents(api.EventStream_EVENT_STREAM_SCALE_DOWNS))
-		}
-		s.getAccess().disownEarlierEvents()
-		s.restoreTokenCreators()
-		for _, stored := range s.secrets.All() {
-			s.header.SecretBytes += s.measureLabelBytes(stored.Labels)
-		}
-	}
+	return s.raiseToLevel(request, level)
 }

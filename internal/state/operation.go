@@ -217,12 +217,20 @@ func (s *State) admitOperation(request *request, definition *operationDefinition
 		return rejection.New(api.ResultCode_RESULT_CODE_QUOTA_EXCEEDED,
 			"the command's secret writes and rollbacks have revised more than %d services or KiB of specs: send the others in separate commands", maxRevisionCost)
 	}
-	if request.scanCost > maxScanCost && (request.operationIndex > 0 || request.isApproved) && !s.IsBelowLevel4() && (scansState(operation) || s.isChargedRemoval(operation)) {
-		return rejection.New(api.ResultCode_RESULT_CODE_QUOTA_EXCEEDED,
-			"the command has read more than %d volume claims or KiB of stored state: send the remaining operations in separate commands", maxScanCost)
+	if err := s.getRules().checkScanCost(request, operation); err != nil {
+		return err
 	}
 	if definition.featureLevel > s.membership.FeatureLevel {
 		return rejection.New(api.ResultCode_RESULT_CODE_INVALID, "the operation is unknown at feature level %d", s.membership.FeatureLevel)
+	}
+	return nil
+}
+
+// checkScanCost rejects an operation that would read more state, if the earlier ones of request have exceeded maxScanCost.
+func (s currentRules) checkScanCost(request *request, operation *api.Operation) error {
+	if request.scanCost > maxScanCost && (request.operationIndex > 0 || request.isApproved) && (scansState(operation) || s.getRules().isChargedRemoval(operation)) {
+		return rejection.New(api.ResultCode_RESULT_CODE_QUOTA_EXCEEDED,
+			"the command has read more than %d volume claims or KiB of stored state: send the remaining operations in separate commands", maxScanCost)
 	}
 	return nil
 }

@@ -78,7 +78,7 @@ func defineServiceOperations() []operationDefinition[*api.Operation] {
 			getTarget: (*api.RemoveService).GetName,
 			apply: func(s *State, r *request, remove *api.RemoveService) error {
 				r.removedServices = append(r.removedServices, s.getServiceRevision(remove.Name))
-				return s.removeService(r, remove)
+				return s.getRules().removeService(r, remove)
 			},
 			captureFields: (*State).captureServiceFields,
 		}),
@@ -151,7 +151,7 @@ func defineWorkerOperations() []operationDefinition[*api.Operation] {
 			action: "worker.remove", featureLevel: 1, role: roleAdmin, class: eventClassAccess, flags: flagRevokesAccess,
 			getTarget: (*api.RemoveWorker).GetName,
 			apply: func(s *State, r *request, remove *api.RemoveWorker) error {
-				return s.chargeWorkerRemoval(r, s.removeWorker(r.command.ID, remove))
+				return s.getRules().chargeWorkerRemoval(r, s.removeWorker(r.command.ID, remove))
 			},
 			captureFields: (*State).captureWorkerFields,
 		}),

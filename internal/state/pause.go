@@ -39,8 +39,8 @@ func (c *Command) IsPause() bool {
 }
 
 // admitsEarlyPause reports whether command, whose session expires too late for the cluster time, executes all the same.
-func (c *clusterContext) admitsEarlyPause(command *Command, signer signer) bool {
-	return !c.IsBelowLevel5() && command.IsPause() && isAdministrator(signer.operator) && command.Session.ExpiresAtMs <= c.header.TimeMs+maxPauseLagMs
+func (c currentContextRules) admitsEarlyPause(command *Command, signer signer) bool {
+	return command.IsPause() && isAdministrator(signer.operator) && command.Session.ExpiresAtMs <= c.header.TimeMs+maxPauseLagMs
 }
 
 // checkMigrationPaused rejects operations that would wait for a migration of the volumes, which a pause suspends.

@@ -10,8 +10,8 @@ import (
 // One key never has two kinds of rights, so the registration of another's public key would deny that key its own role. From
 // feature level 4, a joining worker proves that it holds its private key, and a manager's proof overrides other registrations.
 
-func (c accessController) checkJoinProof(request *request, join *api.JoinWorker) error {
-	if c.IsBelowLevel4() || certificate.VerifyPossession(join.Spec.Key, c.managers.ClusterID(), request.command.Signer, join.PossessionProof) {
+func (c currentContextRules) checkJoinProof(request *request, join *api.JoinWorker) error {
+	if certificate.VerifyPossession(join.Spec.Key, c.managers.ClusterID(), request.command.Signer, join.PossessionProof) {
 		return nil
 	}
 	return rejection.New(api.ResultCode_RESULT_CODE_PERMISSION_DENIED,

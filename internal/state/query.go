@@ -111,10 +111,7 @@ func (s *State) runQuery(archive history.Archive, reader certificate.PublicKey, 
 	case api.QueryKind_QUERY_KIND_PROPOSALS:
 		return result, s.getAccess().queryProposals(operator, query, result)
 	case api.QueryKind_QUERY_KIND_EVENTS:
-		if !s.IsLevel1() {
-			return result, s.queryEvents(archive, s.getAuthority(operator), query, result)
-		}
-		result.Events, result.NextPageToken = fillPage(s.listLevel1Events(s.getAuthority(operator), query), 0)
+		return result, s.getRules().queryEvents(archive, s.getAuthority(operator), query, result)
 	case api.QueryKind_QUERY_KIND_TASK_HISTORY:
 		return result, s.queryTaskHistory(archive, s.getAuthority(operator), query, result)
 	case api.QueryKind_QUERY_KIND_EVENT_HISTORY:

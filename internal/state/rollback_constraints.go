@@ -36,16 +36,22 @@ func (a specAdmission) describeDroppedTeamConstraint(config *store.ServiceConfig
 	return ""
 }
 
-// changeOperator runs apply, which adds or updates the operator with name. If that is a deployer, it then checks the
-// automatic rollbacks of the deployer's services again, because their updates have begun under other bounds.
+// changeOperator runs apply, which adds or updates the operator with name, and then recheckRollbacks.
 func (s *State) changeOperator(request *request, name string, apply func() error) error {
-	if err := apply(); err != nil || s.IsBelowLevel4() {
+	if err := apply(); err != nil {
 		return err
 	}
+	s.getRules().recheckRollbacks(request, name)
+	return nil
+}
+
+// recheckRollbacks checks the automatic rollbacks of the services of the operator with name again, if that is a deployer,
+// because their updates have begun under other bounds.
+func (s currentRules) recheckRollbacks(request *request, name string) {
 	operator, _ := s.operators.byName.Get(name)
 	request.scanCost += s.getStore().MeasureVolumeUsageCost(operator.GetServicePrefix())
 	if operator.GetRole() != roleDeployer {
-		return nil
+		return
 	}
 	var updating []*api.ServiceSpec
 	serviceCount := 0
@@ -60,7 +66,6 @@ func (s *State) changeOperator(request *request, name string, apply func() error
 	}
 	request.scanCost += serviceCount / store.RowsPerScanCost
 	for _, current := range updating {
-		specAdmission{state: s, request: request}.restrictAutomaticRollback(current)
+		specAdmission{state: s.State, request: request}.restrictAutomaticRollback(current)
 	}
-	return nil
 }

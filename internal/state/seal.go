@@ -11,6 +11,7 @@ import (
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/internal/state/history"
 	"github.com/quorate/quorate/internal/state/orchestrator"
 	"github.com/quorate/quorate/internal/state/parallel"
 	"github.com/quorate/quorate/internal/state/table"
@@ -40,14 +41,9 @@ func (s *State) listTables() []hashedTable {
 		&s.witnesses.reporters, &s.witnesses.timeSamples, &s.witnesses.suspects, &s.witnesses.claims,
 		&s.events[eventClassRoutine], &s.events[eventClassWorkload], &s.events[eventClassAccess],
 		&s.grants, &s.cancellations, &s.proposals, &s.byteUsages,
+		&s.witnesses.volumeClaims, &s.logReaders, &s.tombstones.rows, &s.tombstones.payloads, &s.networkShares,
 	}
-	if s.IsLevel1() {
-		return tables[:level1TableCount]
-	}
-	if !s.IsBelowLevel5() {
-		tables = append(tables, &s.witnesses.volumeClaims, &s.logReaders, &s.tombstones.rows, &s.tombstones.payloads, &s.networkShares)
-	}
-	return tables
+	return tables[:len(tables)-s.getFormat().missingTableCount]
 }
 
 // sealBuffers is the memory that sealing reuses from earlier blocks.
@@ -61,8 +57,8 @@ type sealBuffers struct {
 var sealBufferPool = sync.Pool{New: func() any { return new(sealBuffers) }}
 
 // finishBlock runs the fleet's reconciliation, completes effects, and sets the state hash: SHA-256 of a tag, the parent's
-// hash, the fleet's writes, the header, the membership if it changed, and the writes to each table. From feature level 2,
-// certificate.HashState combines that with the heads of the event streams.
+// hash, the fleet's writes, the header, the membership if it changed, and the writes to each table.
+// addHistoryToHash then completes it.
 func (s *State) finishBlock(parentHash certificate.Hash, membershipChanged, timeAdvanced bool, effects *Effects) {
 	hasher, buffers := sha256.New(), sealBufferPool.Get().(*sealBuffers)
 	buffered, tableWrites := &buffers.hasher, &buffers.tableWrites
@@ -76,7 +72,7 @@ func (s *State) finishBlock(parentHash certificate.Hash, membershipChanged, time
 	tables := s.listTables()
 	earlyCount := slices.Index(tables, hashedTable(&s.events[eventClassWorkload]))
 	commandCostUs := len(effects.Results) * commandSealCostUs
-	storeCommandEvents := sync.OnceFunc(s.storeEvents)
+	storeCommandEvents := sync.OnceFunc(s.getRules().storeEvents)
 	jobs.Add(commandCostUs, func() {
 		storeCommandEvents()
 		s.getSessions().finishSessions(timeAdvanced, effects)
@@ -87,7 +83,7 @@ func (s *State) finishBlock(parentHash certificate.Hash, membershipChanged, time
 	effects.ChangedWorkers, effects.TaskChanges = fleetEffects.ChangedWorkers, fleetEffects.TaskChanges
 	jobs.Add(len(effects.TaskChanges)/taskChangesPerUs, func() {
 		storeCommandEvents()
-		s.storeFleetEvents(fleetEffects)
+		s.getRules().storeFleetEvents(fleetEffects)
 	})
 	jobs.Wait()
 
@@ -101,17 +97,23 @@ func (s *State) finishBlock(parentHash certificate.Hash, membershipChanged, time
 	}
 	_, _ = tableWrites.WriteTo(buffered)
 	flushTables(tables[earlyCount:], buffered)
-	if !s.IsLevel1() {
-		effects.SealedSegments = s.history.EndBlock(buffered)
-	}
+	effects.SealedSegments = s.getRules().sealHistory(buffered)
 	_ = buffered.Flush()
 	// This is not deferred: after a panic, tableWrites may hold bytes that would enter the hash of another block.
 	sealBufferPool.Put(buffers)
 	hasher.Sum(s.hash[:0])
-	if !s.IsLevel1() {
-		s.writesHash = s.hash
-		s.hash = certificate.HashState(s.describeHistory())
-	}
+	s.getRules().addHistoryToHash()
+}
+
+// sealHistory writes the changes of the event history to hasher, and returns the segments that the block has filled.
+func (s currentRules) sealHistory(hasher *bufio.Writer) []*history.Segment {
+	return s.history.EndBlock(hasher)
+}
+
+// addHistoryToHash combines the hash of the block's writes with the heads of the event streams.
+func (s currentRules) addHistoryToHash() {
+	s.writesHash = s.hash
+	s.hash = certificate.HashState(s.describeHistory())
 }
 
 func flushTables(tables []hashedTable, hasher io.Writer) {
@@ -146,17 +148,15 @@ func (e *Effects) encodeResults() {
 	e.ResultsTree = certificate.NewMerkleTree(e.EncodedResults)
 }
 
-func (s *State) storeFleetEvents(effects orchestrator.Effects) {
+func (s currentRules) storeFleetEvents(effects orchestrator.Effects) {
 	for _, effect := range effects.Events {
-		if event := (&api.Event{Action: effect.Action, Target: effect.Target, Message: effect.Message}); s.hasOverflowStreams() && isServiceEvent(event) {
-			s.storeEvents()
-			s.writeServiceEvent(eventClassWorkload, effect.Owner, event)
+		if event := (&api.Event{Action: effect.Action, Target: effect.Target, Message: effect.Message}); isServiceEvent(event) {
+			s.getRules().storeEvents()
+			s.getRules().writeServiceEvent(eventClassWorkload, effect.Owner, event)
 		} else {
 			s.appendEvent(eventClassWorkload, event)
 		}
 	}
-	s.storeEvents()
-	if !s.IsLevel1() {
-		s.writeTaskEvents(effects.TaskChanges)
-	}
+	s.getRules().storeEvents()
+	s.getRules().writeTaskEvents(effects.TaskChanges)
 }

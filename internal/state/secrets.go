@@ -151,10 +151,7 @@ func sumCiphertextBytes(versions []*statepb.SecretVersion) (total uint64) {
 }
 
 // measureLabelBytes returns what the labels of a secret add to its quota usage.
-func (c *clusterContext) measureLabelBytes(labels []*api.Label) uint64 {
-	if c.IsBelowLevel4() {
-		return 0
-	}
+func (currentContextRules) measureLabelBytes(labels []*api.Label) uint64 {
 	return uint64((&statepb.Secret{Labels: labels}).SizeVT())
 }
 
@@ -211,7 +208,7 @@ func (c secretController) putSecret(request *request, operation *api.PutSecret) 
 		labels = existing.Labels
 	}
 	totalBytes := c.header.SecretBytes - sumCiphertextBytes(unused) + uint64(len(payload.Ciphertext)) -
-		c.measureLabelBytes(existing.GetLabels()) + c.measureLabelBytes(labels)
+		c.getContextRules().measureLabelBytes(existing.GetLabels()) + c.getContextRules().measureLabelBytes(labels)
 	switch {
 	case operation.Mode < api.WriteMode_WRITE_MODE_UPSERT || operation.Mode > api.WriteMode_WRITE_MODE_UPDATE:
 		return fmt.Errorf("write mode %d is unknown", operation.Mode)
@@ -268,7 +265,7 @@ func (c secretController) removeSecret(request *request, name string) error {
 		c.addSecretTombstone(request, name, stored)
 	}
 	c.deletePayloads(name, stored.Versions)
-	c.header.SecretBytes -= c.measureLabelBytes(stored.Labels)
+	c.header.SecretBytes -= c.getContextRules().measureLabelBytes(stored.Labels)
 	c.secrets.Delete(name)
 	return nil
 }
@@ -281,9 +278,9 @@ func (c secretController) releaseSecret(request *request, name string) error {
 	}
 	request.scanCost += measureCopyCost(stored)
 	stored = stored.CloneVT()
-	c.header.SecretBytes -= c.measureLabelBytes(stored.Labels)
+	c.header.SecretBytes -= c.getContextRules().measureLabelBytes(stored.Labels)
 	stored.Labels = slices.DeleteFunc(stored.Labels, func(label *api.Label) bool { return label.Key == api.StackLabel })
-	c.header.SecretBytes += c.measureLabelBytes(stored.Labels)
+	c.header.SecretBytes += c.getContextRules().measureLabelBytes(stored.Labels)
 	c.secrets.Set(name, stored)
 	return nil
 }

@@ -37,10 +37,7 @@ func (s *State) WriteSnapshot(output io.Writer) error {
 	for _, rows := range s.listTables() {
 		rows.WriteSnapshot(writer)
 	}
-	if !s.IsLevel1() {
-		writer.WriteBytes(s.writesHash[:])
-		s.history.WriteSnapshot(writer, s.countStreams())
-	}
+	s.getRules().writeHistory(writer)
 	snapshot.Write(s.getStore(), writer)
 	return writer.Flush()
 }
@@ -61,37 +58,8 @@ func ReadSnapshot(input io.Reader) (*State, error) {
 	reader.ReadMessage(s.header)
 	reader.ReadMessage(s.membership)
 	reader.Fail(checkLevelSupported(s.membership.FeatureLevel))
-	table.ReadSnapshot(reader, &s.retiredKeys)
-	table.ReadSnapshot(reader, &s.operators.byName)
-	table.ReadSnapshot(reader, &s.joinTokens.byName)
-	table.ReadSnapshot(reader, &s.sessions.sessions)
-	table.ReadSnapshot(reader, &s.sessions.results)
-	table.ReadSnapshot(reader, &s.secrets)
-	table.ReadSnapshot(reader, &s.payloads)
-	table.ReadSnapshot(reader, &s.witnesses.reporters)
-	table.ReadSnapshot(reader, &s.witnesses.timeSamples)
-	table.ReadSnapshot(reader, &s.witnesses.suspects)
-	table.ReadSnapshot(reader, &s.witnesses.claims)
-	for class := range s.events {
-		table.ReadSnapshot(reader, &s.events[class])
-	}
-	if !s.IsLevel1() {
-		table.ReadSnapshot(reader, &s.grants)
-		table.ReadSnapshot(reader, &s.cancellations)
-		table.ReadSnapshot(reader, &s.proposals)
-		table.ReadSnapshot(reader, &s.byteUsages)
-	}
-	if !s.IsBelowLevel5() {
-		table.ReadSnapshot(reader, &s.witnesses.volumeClaims)
-		table.ReadSnapshot(reader, &s.logReaders)
-		table.ReadSnapshot(reader, &s.tombstones.rows)
-		table.ReadSnapshot(reader, &s.tombstones.payloads)
-		table.ReadSnapshot(reader, &s.networkShares)
-	}
-	if s.history = history.New(); !s.IsLevel1() {
-		copy(s.writesHash[:], reader.ReadBytes())
-		s.history = history.ReadSnapshot(reader, s.countStreams())
-	}
+	s.readTables(reader)
+	s.getRules().readHistory(reader)
 	if err := reader.Err(); err != nil {
 		return nil, err
 	}
@@ -106,6 +74,41 @@ func ReadSnapshot(input io.Reader) (*State, error) {
 		return nil, err
 	}
 	return s, nil
+}
+
+// readTables reads the tables of listTables.
+func (s *State) readTables(reader *table.Reader) {
+	readers := []func(*table.Reader){
+		makeTableReader(&s.retiredKeys), makeTableReader(&s.operators.byName), makeTableReader(&s.joinTokens.byName),
+		makeTableReader(&s.sessions.sessions), makeTableReader(&s.sessions.results),
+		makeTableReader(&s.secrets), makeTableReader(&s.payloads),
+		makeTableReader(&s.witnesses.reporters), makeTableReader(&s.witnesses.timeSamples), makeTableReader(&s.witnesses.suspects),
+		makeTableReader(&s.witnesses.claims),
+		makeTableReader(&s.events[eventClassRoutine]), makeTableReader(&s.events[eventClassWorkload]), makeTableReader(&s.events[eventClassAccess]),
+		makeTableReader(&s.grants), makeTableReader(&s.cancellations), makeTableReader(&s.proposals), makeTableReader(&s.byteUsages),
+		makeTableReader(&s.witnesses.volumeClaims), makeTableReader(&s.logReaders), makeTableReader(&s.tombstones.rows),
+		makeTableReader(&s.tombstones.payloads), makeTableReader(&s.networkShares),
+	}
+	for _, readTable := range readers[:len(readers)-s.getFormat().missingTableCount] {
+		readTable(reader)
+	}
+}
+
+func makeTableReader[K table.Key, T any, V interface {
+	*T
+	api.Message
+}](rows *table.Table[K, V]) func(*table.Reader) {
+	return func(reader *table.Reader) { table.ReadSnapshot(reader, rows) }
+}
+
+func (s currentRules) writeHistory(writer *table.Writer) {
+	writer.WriteBytes(s.writesHash[:])
+	s.history.WriteSnapshot(writer, s.getFormat().streamCount)
+}
+
+func (s currentRules) readHistory(reader *table.Reader) {
+	copy(s.writesHash[:], reader.ReadBytes())
+	s.history = history.ReadSnapshot(reader, s.getFormat().streamCount)
 }
 
 // rebuildIndexes computes the derived fields, and checks the invariants that slice indexes rely on.

@@ -145,7 +145,7 @@ func BenchmarkWriteTaskEvents(b *testing.B) {
 	changes, next := c.applyOperations(operations...).TaskChanges, c.state.fork()
 	require.Equal(b, 32, len(changes), "task change count")
 	for b.Loop() {
-		next.writeTaskEvents(changes)
+		next.getRules().writeTaskEvents(changes)
 		next.history.EndBlock(io.Discard)
 	}
 	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*len(changes)), "ns/task")

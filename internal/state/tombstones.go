@@ -74,9 +74,9 @@ func (c *clusterContext) addTombstone(
 	r.scanCost += int(row.ChargedBytes >> 10)
 }
 
-func (s *State) removeService(r *request, operation *api.RemoveService) error {
+func (s currentRules) removeService(r *request, operation *api.RemoveService) error {
 	service := s.getStore().LookUpService(operation.Name)
-	if service == nil || s.IsBelowLevel5() {
+	if service == nil {
 		return s.orchestrator.RemoveService(r.command.ID, operation)
 	}
 	row := &statepb.StoredTombstone{Service: service.Config.Spec, Replicas: service.Replicas, IsSuspended: service.IsScheduled() && service.Job.Status.IsSuspended}
@@ -134,7 +134,7 @@ func (s *State) restoreSecret(r *request, operation *api.RestoreSecret) error {
 		return err
 	}
 	stored := row.Secret
-	totalBytes := s.header.SecretBytes + sumCiphertextBytes(stored.Versions) + s.measureLabelBytes(stored.Labels)
+	totalBytes := s.header.SecretBytes + sumCiphertextBytes(stored.Versions) + s.getContextRules().measureLabelBytes(stored.Labels)
 	stackErr := s.getAuthority(r.signer.operator).checkStack(api.GetLabel(stored.Labels, api.StackLabel), "")
 	if err := cmp.Or(stackErr, s.getSecrets().checkClusterQuota(true, totalBytes)); err != nil {
 		return err

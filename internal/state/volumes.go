@@ -87,22 +87,19 @@ func (s *State) chargeScanCost(r *request, err error) error {
 	return err
 }
 
-// chargeWorkerRemoval is chargeScanCost for the removal of a worker, which has no scan cost below feature level 5.
-func (s *State) chargeWorkerRemoval(r *request, err error) error {
-	if s.IsBelowLevel5() {
-		return err
-	}
+// chargeWorkerRemoval is chargeScanCost for the removal of a worker.
+func (s currentRules) chargeWorkerRemoval(r *request, err error) error {
 	return s.chargeScanCost(r, err)
 }
 
 // isChargedRemoval reports whether operation removes a worker, a service or a secret, and maxScanCost applies to that.
-func (s *State) isChargedRemoval(operation *api.Operation) bool {
-	return (operation.GetRemoveWorker() != nil || operation.GetRemoveService() != nil || operation.GetRemoveSecret() != nil) && !s.IsBelowLevel5()
+func (currentRules) isChargedRemoval(operation *api.Operation) bool {
+	return operation.GetRemoveWorker() != nil || operation.GetRemoveService() != nil || operation.GetRemoveSecret() != nil
 }
 
 // scansAtLevel5 reports whether maxScanCost applies to operation because of the volumes that it may read, or its tombstone.
 func (s *State) scansAtLevel5(operation *api.Operation) bool {
-	return s.isChargedRemoval(operation) || s.needsVolumeAdmission(operation)
+	return s.getRules().isChargedRemoval(operation) || s.getRules().needsVolumeAdmission(operation)
 }
 
 func (s *State) getMoveAuthority(r *request) orchestrator.MoveAuthority {
@@ -133,10 +130,7 @@ func (a authority) checkStatedVolumes(service *api.ServiceSpec) (err error) {
 }
 
 // needsVolumeAdmission reports whether admitVolumes may reject operation, or has work to do for it.
-func (s *State) needsVolumeAdmission(operation *api.Operation) bool {
-	if s.IsBelowLevel5() {
-		return false
-	}
+func (s currentRules) needsVolumeAdmission(operation *api.Operation) bool {
 	if scale := operation.GetScaleService(); scale != nil {
 		return s.orchestrator.NeedsVolumeAdmission(scale)
 	}
@@ -145,10 +139,7 @@ func (s *State) needsVolumeAdmission(operation *api.Operation) bool {
 
 // admitVolumes applies the volume rules to the services that request has changed on its way from before to s. After an error, s
 // must be discarded.
-func (s *State) admitVolumes(before *State, request *request) error {
-	if s.IsBelowLevel5() {
-		return nil
-	}
+func (s currentRules) admitVolumes(before *State, request *request) error {
 	var changes []orchestrator.ServiceChange
 	for _, operation := range request.operations {
 		if operation.GetDeployService() != nil || operation.GetRollbackService() != nil || operation.GetScaleService() != nil {

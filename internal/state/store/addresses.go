@@ -60,21 +60,6 @@ func (st *Store) AllocateAddress(workerIndex uint32, taskSpec *api.TaskSpec) uin
 	return 0
 }
 
-// AllocateServiceID returns the ID of a new service. Its index determines the virtual address, which clients may keep,
-// so from feature level 4 the indexes are taken in turn.
-func (st *Store) AllocateServiceID() uint64 {
-	index := st.Services.FindFreeIndex()
-	if !st.IsBelowLevel4() {
-		// MaxServices leaves some indexes free.
-		for st.Services.Get(GetServiceIndex(st.ServiceSequence)) != nil {
-			st.ServiceSequence++
-		}
-		index = GetServiceIndex(st.ServiceSequence)
-	}
-	st.ServiceSequence++
-	return st.ServiceSequence<<ServiceIndexBits | uint64(index)
-}
-
 func runsContainers(workerSpec *api.WorkerSpec) bool {
 	return workerSpec.GetRuntime() == api.Runtime_RUNTIME_CONTAINER
 }
@@ -113,6 +98,22 @@ func (st *Store) FindServiceInPreviousRange() string {
 		}
 	}
 	return ""
+}
+
+// AllocateServiceID returns the ID of a new service.
+func (st *Store) AllocateServiceID() uint64 {
+	index := st.getRules().allocateServiceIndex()
+	st.ServiceSequence++
+	return st.ServiceSequence<<ServiceIndexBits | uint64(index)
+}
+
+// allocateServiceIndex takes the indexes in turn, because an index determines the virtual address, which clients may keep.
+func (st currentRules) allocateServiceIndex() uint32 {
+	// MaxServices leaves some indexes free.
+	for st.Services.Get(GetServiceIndex(st.ServiceSequence)) != nil {
+		st.ServiceSequence++
+	}
+	return GetServiceIndex(st.ServiceSequence)
 }
 
 // ReleasePreviousRange lets tasks reach the hosts in the previous address range, if no task has an address there.

@@ -4,8 +4,8 @@ import "github.com/quorate/quorate/api"
 
 // resolveAppliedTunnel returns stated, which may be nil, with the AppliedKind that the state keeps for w. That kind only ever
 // becomes the current setting, so a faulty worker cannot make its peers reopen VXLAN. A new worker starts at the setting.
-func (st *Store) resolveAppliedTunnel(w *Worker, stated *api.WorkerTunnel) *api.WorkerTunnel {
-	if stated == nil || st.IsBelowLevel5() {
+func (st currentRules) resolveAppliedTunnel(w *Worker, stated *api.WorkerTunnel) *api.WorkerTunnel {
+	if stated == nil {
 		return stated
 	}
 	kind, setting := w.Tunnel.GetAppliedKind(), st.Network.GetTunnel()

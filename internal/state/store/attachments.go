@@ -10,8 +10,10 @@ import (
 // An attachment is a whole network, or the name of an ingress port. During an update, the tasks of a service can have
 // different ones.
 
-// level3Attachments stands for all attachments below feature level 4, where every name leads to all tasks of its service.
-var level3Attachments = []directory.Selection{{}}
+// listEndpointAttachments returns the attachments under which the tasks of template are endpoints.
+func (currentRules) listEndpointAttachments(template *Template) []directory.Selection {
+	return template.attachments
+}
 
 func getAttachment(name directory.Selection) directory.Selection {
 	if name.IsNetwork() {

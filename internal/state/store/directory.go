@@ -95,10 +95,7 @@ func (st *Store) publishEndpoint(s *Service, subject, next *Task) {
 		value = api.AppendEncoded([]byte{}, &endpoint)
 	}
 	key := directory.EncodeID(subject.ID)
-	attachments := subject.Template.attachments
-	if st.IsBelowLevel4() {
-		attachments = level3Attachments
-	}
+	attachments := st.getRules().listEndpointAttachments(subject.Template)
 	if st.isLoading() {
 		st.addLoadedEndpoint(s, loadedEndpoint{attachments, key, value})
 	} else {
@@ -186,15 +183,12 @@ func (st *Store) CheckDirectoryNames(existing *Service, next *api.ServiceSpec) e
 			}
 		}
 	}
-	if st.IsBelowLevel3() {
-		return nil
-	}
-	return st.checkHostPorts(existing, next)
+	return st.getRules().checkHostPorts(existing, next)
 }
 
 // checkHostPorts rejects a spec that would publish one port both in host mode and, for another service, as an ingress
 // port. It accepts the ports that existing, which may be nil, has already.
-func (st *Store) checkHostPorts(existing *Service, next *api.ServiceSpec) error {
+func (st currentRules) checkHostPorts(existing *Service, next *api.ServiceSpec) error {
 	current := &Template{}
 	if existing != nil {
 		current = existing.Config.Template

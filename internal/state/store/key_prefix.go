@@ -10,13 +10,9 @@ import (
 )
 
 // CheckKeyPrefix rejects a new worker with the normalized workerSpec if routes could not tell it from an enrolled one.
-// Random keys never share directory.KeyPrefixLength bytes. At feature level 4, container workers must also differ in the
-// directory.MACPrefixLength bytes of their MAC addresses.
+// Random keys never share directory.KeyPrefixLength bytes.
 func (st *Store) CheckKeyPrefix(workerSpec *api.WorkerSpec) error {
-	if st.IsBelowLevel4() {
-		return nil
-	}
-	if other := st.findKeyCollision(string(workerSpec.GetKey()), workerSpec.GetRuntime()); other != nil {
+	if other := st.getRules().findKeyCollision(string(workerSpec.GetKey()), workerSpec.GetRuntime()); other != nil {
 		return rejection.New(api.ResultCode_RESULT_CODE_CONFLICT,
 			"the key of worker %q starts with the same bytes as that of worker %q; join with a new key, from an empty data directory",
 			workerSpec.GetName(), other.GetName())
@@ -24,19 +20,15 @@ func (st *Store) CheckKeyPrefix(workerSpec *api.WorkerSpec) error {
 	return nil
 }
 
-// findKeyCollision returns another worker whose key is too similar for a worker with key and runtime, or nil.
-func (st *Store) findKeyCollision(key string, runtime api.Runtime) *api.WorkerSpec {
-	prefixLength := directory.KeyPrefixLength
-	if runtime == api.Runtime_RUNTIME_CONTAINER && st.IsBelowLevel5() {
-		prefixLength = directory.MACPrefixLength
-	}
-	for otherKey, index := range st.WorkersByKey.Ascend(key[:prefixLength]) {
-		if !strings.HasPrefix(otherKey, key[:prefixLength]) {
+// findKeyCollision returns another worker whose key is too similar for a worker with key, whatever its runtime, or nil.
+func (st currentRules) findKeyCollision(key string, _ api.Runtime) *api.WorkerSpec {
+	prefix := key[:directory.KeyPrefixLength]
+	for otherKey, index := range st.WorkersByKey.Ascend(prefix) {
+		if !strings.HasPrefix(otherKey, prefix) {
 			break
 		}
-		other := st.Workers.Get(index).Spec
-		if otherKey != key && (runsContainers(other) || strings.HasPrefix(otherKey, key[:directory.KeyPrefixLength])) {
-			return other
+		if otherKey != key {
+			return st.Workers.Get(index).Spec
 		}
 	}
 	return nil
@@ -65,5 +57,5 @@ var keyCollisionProblem = &api.WorkerProblem{
 // causesKeyCollision reports whether condition would make w a container worker that CheckKeyPrefix rejects.
 func (st *Store) causesKeyCollision(w *Worker, condition *statepb.WorkerCondition) bool {
 	isChange := condition.GetRuntime() == api.Runtime_RUNTIME_CONTAINER && !runsContainers(w.Spec)
-	return isChange && !st.IsBelowLevel4() && st.findKeyCollision(string(w.Spec.GetKey()), condition.GetRuntime()) != nil
+	return isChange && st.getRules().findKeyCollision(string(w.Spec.GetKey()), condition.GetRuntime()) != nil
 }

@@ -102,3 +102,24 @@ func (st *Store) isCurrentWriter(s *Service, volume VolumeID) bool {
 	return slices.ContainsFunc(listClaims(&st.Volumes.claims.byVolume, string(volume)+s.Config.Template.GetOwner().makeKey()),
 		func(c *Claim) bool { return c.ServiceId == s.ID && c.IsWriter && !c.IsSuperseded() && !c.IsReleased })
 }
+
+// MeasureTransferCheck returns the scan cost of CheckVolumeTransfers.
+func (st *Store) MeasureTransferCheck(s *Service, fallback *api.ServiceSpec) int {
+	if st.IsBelowLevel4() {
+		return 0
+	}
+	vacated, numbers := st.listVacatedVolumes(s, fallback)
+	cost, rowCount := len(vacated)+len(numbers), 0
+	if len(vacated) == 0 {
+		return cost
+	}
+	for _, other := range st.Services.Ascend(0) {
+		rowCount += 1 + len(other.Config.Template.Data.Mounts)
+		for _, mount := range other.Config.Template.Data.Mounts {
+			if mount.IsWritable && mount.IsPerSlot {
+				cost += other.Slots.Len() + len(numbers)*CountIf(other.GetMissingCount() > 0)
+			}
+		}
+	}
+	return cost + (rowCount+len(listClaims(&st.Volumes.claims.bySlot, s.Config.Template.GetOwner().makeKey())))/RowsPerScanCost
+}

@@ -71,5 +71,5 @@ func (st *Store) preparePublications() {
 func (st *Store) preparePublication(s *Service) []directoryEntry {
 	s.publication.applyPendingEndpoints()
 	s.publication.endpoints.regroupEndpoints(!st.IsBelowLevel4())
-	return st.listDirectoryEntries(s)
+	return st.getRules().listDirectoryEntries(s)
 }

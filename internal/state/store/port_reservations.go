@@ -110,9 +110,13 @@ func (st *Store) findPortOwner(port publishedPort, excluded *Service) *Service {
 // CheckPortsAndNames is CheckDirectoryNames, and also rejects a port that conflicts with a reservation of another service.
 // It accepts the ports in the current spec of existing, which may be nil.
 func (st *Store) CheckPortsAndNames(existing *Service, next *api.ServiceSpec) error {
-	if err := st.CheckDirectoryNames(existing, next); err != nil || st.IsBelowLevel4() {
+	if err := st.CheckDirectoryNames(existing, next); err != nil {
 		return err
 	}
+	return st.getRules().checkPortReservations(existing, next)
+}
+
+func (st currentRules) checkPortReservations(existing *Service, next *api.ServiceSpec) error {
 	var current, reserved []publishedPort
 	if existing != nil {
 		current, reserved = listPublishedPorts(existing.Config.Spec), existing.reservedPorts

@@ -40,15 +40,8 @@ func (st *Store) PublishService(s *Service) {
 		p.prepared = new(st.preparePublication(s))
 	}
 	entries := *p.prepared
-	if config != p.config && !st.IsBelowLevel3() {
-		// The prefix keeps a worker of feature level 2 from taking the leaf for a service without endpoints.
-		internalKey := directory.EncodeID(directory.HostsID) + directory.EncodeID(s.ID)
-		if p.config != nil {
-			st.Trees.writeNames(internalKey, p.config.Template.listMarkerNames(), nil, nil)
-		}
-		if config != nil {
-			st.Trees.writeNames(internalKey, config.Template.listMarkerNames(), []byte{}, nil)
-		}
+	if config != p.config {
+		st.getRules().replaceMarkerNames(s.ID, p.config, config)
 	}
 	hasSameLeaves := slices.EqualFunc(entries, p.entries, func(a, b directoryEntry) bool { return a.key == b.key && slices.Equal(a.names, b.names) })
 	if !hasSameLeaves {
@@ -66,9 +59,21 @@ func (st *Store) PublishService(s *Service) {
 	p.entries, p.prepared, p.config, p.hasChanged = entries, nil, config, false
 }
 
+// replaceMarkerNames replaces the marker names of previous by those of next. Either may be nil.
+func (st currentRules) replaceMarkerNames(serviceID uint64, previous, next *ServiceConfig) {
+	// The prefix keeps a worker of feature level 2 from taking the leaf for a service without endpoints.
+	internalKey := directory.EncodeID(directory.HostsID) + directory.EncodeID(serviceID)
+	if previous != nil {
+		st.Trees.writeNames(internalKey, previous.Template.listMarkerNames(), nil, nil)
+	}
+	if next != nil {
+		st.Trees.writeNames(internalKey, next.Template.listMarkerNames(), []byte{}, nil)
+	}
+}
+
 // listDirectoryEntries returns the names of the current revision of s, and the other candidates that lead to a
 // task. Each name has the tasks that are on its network, or that have its ingress port.
-func (st *Store) listDirectoryEntries(s *Service) (entries []directoryEntry) {
+func (st currentRules) listDirectoryEntries(s *Service) (entries []directoryEntry) {
 	if s.Removed {
 		return nil
 	}
@@ -77,12 +82,6 @@ func (st *Store) listDirectoryEntries(s *Service) (entries []directoryEntry) {
 		return nil
 	}
 	ownKey := directory.EncodeID(s.ID)
-	if st.IsBelowLevel4() {
-		if len(current) == 0 {
-			return nil
-		}
-		return []directoryEntry{{current, ownKey, all.findEndpoints(level3Attachments[0])}}
-	}
 	names, largestCount := st.listCandidateNames(s), 0
 	byName := make([]endpointGroups, len(names))
 	for index, name := range names {

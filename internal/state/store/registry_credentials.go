@@ -39,17 +39,20 @@ func (s *Service) findWrittenCredentials(isMatch func(*api.TaskSpec) bool) (newe
 	return newest
 }
 
-// isNeededForRollback reports whether a rollback to another registry or, from feature level 5, to another repository may pull
-// with this version of a secret.
+// isNeededForRollback reports whether a rollback to an earlier revision may pull with this version of a secret.
 func (st *Store) isNeededForRollback(name string, version uint64) bool {
 	serviceName, hasSuffix := strings.CutSuffix(name, api.RegistrySecretSuffix)
-	if !hasSuffix || st.IsBelowLevel4() {
+	if !hasSuffix {
 		return false
 	}
 	s := st.LookUpService(serviceName)
 	return s != nil && slices.ContainsFunc(s.Config.Revisions, func(revision *api.Revision) bool {
-		task := revision.GetSpec().GetTask()
-		return s.FindRegistryCredentials(task.GetRegistryHost()).GetVersion() == version ||
-			!st.IsBelowLevel5() && s.FindRepositoryCredentials(task.GetRepository()).GetVersion() == version
+		return st.getRules().mayPullWith(s, revision.GetSpec().GetTask(), version)
 	})
+}
+
+// mayPullWith reports whether s has had this version of its credentials for the registry or the repository of task.
+func (currentRules) mayPullWith(s *Service, task *api.TaskSpec, version uint64) bool {
+	return s.FindRegistryCredentials(task.GetRegistryHost()).GetVersion() == version ||
+		s.FindRepositoryCredentials(task.GetRepository()).GetVersion() == version
 }

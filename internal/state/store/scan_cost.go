@@ -2,8 +2,6 @@ package store
 
 import (
 	"slices"
-
-	"github.com/quorate/quorate/api"
 )
 
 // RowsPerScanCost defines the scan cost, which estimates the work that an operation does on stored state. One unit stands for a claim that it rewrites, a KiB that it
@@ -22,25 +20,4 @@ func (st *Store) MeasureMove(s *Service, number uint32) (cost int) {
 		}
 	}
 	return cost + rowCount/RowsPerScanCost
-}
-
-// MeasureTransferCheck returns the scan cost of CheckVolumeTransfers.
-func (st *Store) MeasureTransferCheck(s *Service, fallback *api.ServiceSpec) int {
-	if st.IsBelowLevel4() {
-		return 0
-	}
-	vacated, numbers := st.listVacatedVolumes(s, fallback)
-	cost, rowCount := len(vacated)+len(numbers), 0
-	if len(vacated) == 0 {
-		return cost
-	}
-	for _, other := range st.Services.Ascend(0) {
-		rowCount += 1 + len(other.Config.Template.Data.Mounts)
-		for _, mount := range other.Config.Template.Data.Mounts {
-			if mount.IsWritable && mount.IsPerSlot {
-				cost += other.Slots.Len() + len(numbers)*CountIf(other.GetMissingCount() > 0)
-			}
-		}
-	}
-	return cost + (rowCount+len(listClaims(&st.Volumes.claims.bySlot, s.Config.Template.GetOwner().makeKey())))/RowsPerScanCost
 }

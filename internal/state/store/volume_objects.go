@@ -352,8 +352,8 @@ func (st *Store) HasOutdatedMounts(t *Task, r *ParsedRevision) bool {
 }
 
 // resolveStoreStatus returns the StoreStatus of w after its agent has stated status. A store belongs to one worker at a time.
-func (st *Store) resolveStoreStatus(w *Worker, status *api.VolumeStoreStatus) *api.VolumeStoreStatus {
-	if status == nil || st.IsBelowLevel5() {
+func (st currentRules) resolveStoreStatus(w *Worker, status *api.VolumeStoreStatus) *api.VolumeStoreStatus {
+	if status == nil {
 		return w.StoreStatus
 	}
 	next := spec.NormalizeStoreStatus(status)

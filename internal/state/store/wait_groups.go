@@ -42,10 +42,13 @@ func (st *Store) makeWaitKey(r *ParsedRevision, hasSeveralRevisions bool) string
 	for _, port := range r.Template.Ports {
 		key = append(append(key, '\n'), port...)
 	}
-	if r.Template.IsContainer && !st.IsBelowLevel3() {
-		key = append(key, '\n', byte(spec.GetBlockingScope(r.Template.Spec)))
-	}
-	if class := r.Template.class; class.HasVolumes && !st.IsBelowLevel5() {
+	return string(st.getRules().appendWorkerRequirements(key, r))
+}
+
+// appendWorkerRequirements appends what a task of r needs of a worker beyond CPU, memory, labels and ports, and its priority.
+func (currentRules) appendWorkerRequirements(key []byte, r *ParsedRevision) []byte {
+	key = appendBlockingScope(key, r.Template)
+	if class := r.Template.class; class.HasVolumes {
 		key = append(append(key, "\nvolumes"...), byte(CountIf(class.IsPinned)))
 	}
 	if r.Template.GPUCount > 0 {
@@ -55,10 +58,20 @@ func (st *Store) makeWaitKey(r *ParsedRevision, hasSeveralRevisions bool) string
 		// Each priority has its own first member, so that freed capacity wakes the highest.
 		key = append(append(key, "\npriority"...), byte(rank))
 	}
-	if r.Template.Spec.HasSecretFiles() && !st.IsBelowLevel4() {
-		key = append(key, "\nsecret files"...)
+	if r.Template.Spec.HasSecretFiles() {
+		key = append(key, secretFilesRequirement...)
 	}
-	return string(key)
+	return key
+}
+
+const secretFilesRequirement = "\nsecret files"
+
+// appendBlockingScope appends the scope of the worker problems that keep a task of template from starting.
+func appendBlockingScope(key []byte, template *Template) []byte {
+	if !template.IsContainer {
+		return key
+	}
+	return append(key, '\n', byte(spec.GetBlockingScope(template.Spec)))
 }
 
 // SetBlocked adds a service to the wait groups of its revisions, or takes it out of them.

@@ -15,18 +15,18 @@ func (st *Store) ApplyCondition(worker *Worker, condition *statepb.WorkerConditi
 	var runtimeProblem *api.WorkerProblem
 	if st.causesKeyCollision(worker, condition) {
 		runtimeProblem = keyCollisionProblem
-	} else if st.needsRuntimeApproval(worker, condition) {
+	} else if st.getRules().needsRuntimeApproval(worker, condition) {
 		runtimeProblem = unapprovedRuntimeProblem
 	}
 	problem := cmp.Or(runtimeProblem, st.findRouteProblem(worker, condition), spec.NormalizeProblem(condition.GetProblem()))
 	if !problem.EqualVT(w.Problem) {
 		w.Problem = problem
 	}
-	if tunnel := st.resolveAppliedTunnel(worker, condition.GetTunnel()); tunnel != nil && !tunnel.EqualVT(w.Tunnel) && st.isTunnelUsable(worker, tunnel) {
+	if tunnel := st.getRules().resolveAppliedTunnel(worker, condition.GetTunnel()); tunnel != nil && !tunnel.EqualVT(w.Tunnel) && st.isTunnelUsable(worker, tunnel) {
 		w.Tunnel = tunnel
 	}
 	w.LacksLease, w.LacksEngine, w.HasDuplicateAgent = condition.GetLacksLease(), condition.GetLacksEngine(), condition.GetHasDuplicateAgent()
-	w.StoreStatus = st.resolveStoreStatus(worker, condition.GetVolumeStore())
+	w.StoreStatus = st.getRules().resolveStoreStatus(worker, condition.GetVolumeStore())
 	current := w.Spec
 	cpuMillis, memoryMiB := cmp.Or(condition.GetCpuMillis(), current.GetCpuMillis()), cmp.Or(condition.GetMemoryMib(), current.GetMemoryMib())
 	address, runtime := cmp.Or(condition.GetAddress(), current.GetAddress()), current.GetRuntime()
@@ -62,9 +62,9 @@ var unapprovedRuntimeProblem = &api.WorkerProblem{
 
 // needsRuntimeApproval reports whether condition would make w the first container worker of a fleet of stand-in workers,
 // without an administrator's approval. Each later deploy would turn its service into containers, for good.
-func (st *Store) needsRuntimeApproval(w *Worker, condition *statepb.WorkerCondition) bool {
+func (st currentRules) needsRuntimeApproval(w *Worker, condition *statepb.WorkerCondition) bool {
 	isFirst := condition.GetRuntime() == api.Runtime_RUNTIME_CONTAINER && st.Workers.Len() > 1 && st.WorkerSets.CountContainerWorkers() == 0
-	return isFirst && api.GetLabel(w.Spec.GetLabels(), runtimeLabel) != "container" && !st.IsBelowLevel4()
+	return isFirst && api.GetLabel(w.Spec.GetLabels(), runtimeLabel) != "container"
 }
 
 // AwaitsRuntimeApproval reports whether the agent of w has another runtime than the cluster has accepted, and so gets no task.

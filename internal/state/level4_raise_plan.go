@@ -5,7 +5,6 @@ import (
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/internal/state/orchestrator"
-	"github.com/quorate/quorate/internal/state/rejection"
 	"github.com/quorate/quorate/internal/state/stable"
 	"github.com/quorate/quorate/internal/state/store"
 )
@@ -122,38 +121,4 @@ func (s *State) listAssumedTakeovers() (warnings []string) {
 		}
 	}
 	return warnings
-}
-
-// forkAtLevel4 returns a fork of s, which is below feature level 5, that has been raised to level 4.
-func (s *State) forkAtLevel4(request *request) *State {
-	trial := s.fork()
-	if trial.IsBelowLevel4() {
-		trial.raiseFeatureLevel(request, 4)
-	}
-	return trial
-}
-
-// raiseToLevel5 raises s from an earlier level, or returns an error and changes nothing.
-func (s *State) raiseToLevel5(request *request) error {
-	trial := s.forkAtLevel4(request)
-	request.scanCost += s.getStore().Services.Len() / store.RowsPerScanCost
-	if obstacles := trial.orchestrator.ListRaiseObstacles(); len(obstacles) > 0 {
-		return rejection.New(api.ResultCode_RESULT_CODE_CONFLICT, "the raise cannot convert %d items, which 'quorate feature-level 5 --dry-run' lists; first, %s", len(obstacles), obstacles[0])
-	}
-	trial.raiseFeatureLevel(request, 5)
-	trial.migrateLevel4Grants(request)
-	trial.revokeTokensWithoutCreator(request)
-	*s = *trial
-	return nil
-}
-
-// awaitsMigration reports whether operation must wait until the raise has converted the volumes.
-func (s *State) awaitsMigration(operation *api.Operation) bool {
-	if scale := operation.GetScaleService(); scale != nil {
-		// The conversion reads the replica count in several blocks.
-		service := s.getStore().LookUpService(scale.GetName())
-		return service != nil && len(service.Config.Bindings) > 0
-	}
-	return s.needsVolumeAdmission(operation) || operation.GetRemoveWorker() != nil || operation.GetMoveTask() != nil || operation.GetFinishRestore() != nil ||
-		operation.GetSelectVolume() != nil || operation.GetMoveVolume() != nil || operation.GetRemoveVolume() != nil
 }
