@@ -4,7 +4,8 @@
 // Execute (execute.go) runs a block, and operation_table.go defines each operation of a command. The rules of
 // access, sessions, secrets and witnesses belong to the types in controllers.go. The fleet has five
 // packages: store holds its records, scheduler chooses workers, orchestrator starts and stops tasks, query reads, and
-// snapshot saves and loads. The last three do not import each other.
+// snapshot saves and loads. The last three do not import each other. rules.go lists the methods that an earlier feature level
+// replaces, in the files level*.go.
 //
 // A State is immutable. Execute returns a new version that shares all unchanged rows with its parent, so a
 // block costs only what it changes, and speculative and committed versions coexist. Execution is total and
