@@ -43,9 +43,14 @@ func (c level2RolloutRules) canHoldOnOtherWorker(s *store.Service, t *store.Task
 	return hasNewImage(s.Config.ParsedRevision, t) && c.level3RolloutRules.canHoldOnOtherWorker(s, t)
 }
 
-// stopRemotePredecessor also discards t. The slot's next task usually finds the image where t was.
+// stopRemotePredecessor also discards t, unless the predecessor has to leave its worker. The slot's next task usually finds
+// the image where t was.
 func (c level2RolloutRules) stopRemotePredecessor(s *store.Service, t *store.Task, cause *api.Cause) {
 	current := s.GetSlot(t.Slot)
+	if !c.tasks.canReinstate(current.Vacate(cause)) {
+		c.level3RolloutRules.stopRemotePredecessor(s, t, cause)
+		return
+	}
 	c.tasks.stopTask(current.PredecessorID, cause, reasonUpdated)
 	c.tasks.stopTask(t.ID, cause, reasonCanceled)
 	c.store.WriteSlot(s, t.Slot, &store.Slot{
