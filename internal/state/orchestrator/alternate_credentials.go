@@ -44,7 +44,7 @@ func (o *Orchestrator) offerRollbackCredentials(s *store.Service, target *api.Se
 // inheritAlternateCredentials keeps the alternate of current in next, the resolved spec of a deploy, if that keeps the selected
 // version too.
 func (o *Orchestrator) inheritAlternateCredentials(current, next *api.ServiceSpec) {
-	if credentials := current.GetTask().FindCredentials(); credentials.GetVersion() == next.GetTask().FindCredentials().GetVersion() {
+	if credentials := current.GetTask().FindCredentials(); credentials != nil && credentials.Version == next.GetTask().FindCredentials().GetVersion() {
 		o.rules.offerAlternateCredentials(next.GetTask(), credentials.FindAlternate())
 	}
 }

@@ -112,7 +112,7 @@ func (c *rolloutController) advanceCursor(s *store.Service) uint32 {
 			return 0
 		}
 		r.Cursor = uint64(index)
-		if !r.WaitsFor(sl) && (c.needsNewTask(s, sl) || c.rules.hasOutdatedPredecessor(s, sl) ||
+		if !r.WaitsFor(sl) && (c.needsNewTask(s, sl) || c.rules.hasOutdatedPredecessor(s, *sl) ||
 			sl.Phase == store.PhaseUnplaced && c.findWorkerForUpdate(s, index+1) != nil) {
 			return index + 1
 		}
@@ -124,8 +124,8 @@ func (c *rolloutController) advanceCursor(s *store.Service) uint32 {
 
 // hasOutdatedPredecessor reports whether a vacant slot still runs an outdated task, which is left from a move whose reason
 // has ended. Its replacement may fit only where that task is.
-func (c currentRolloutRules) hasOutdatedPredecessor(s *store.Service, sl *store.Slot) bool {
-	return sl.Phase == store.PhaseVacant && c.tasks.canReinstate(sl) && c.tasks.isOutdated(s, sl.PredecessorID)
+func (c currentRolloutRules) hasOutdatedPredecessor(s *store.Service, sl store.Slot) bool {
+	return sl.Phase == store.PhaseVacant && c.tasks.canReinstate(&sl) && c.tasks.isOutdated(s, sl.PredecessorID)
 }
 
 // mayHaveOutdatedSlots lets a rollout end without reading the slots that it does not change.

@@ -57,7 +57,7 @@ func (c *replicaController) fillSlotsOfRevision(s *store.Service, r *store.Parse
 		if isMissing && vacant != nil && !store.IsDirect(vacant.Cause) && store.IsDirect(s.Resizes[0].Cause) {
 			vacant = nil
 		}
-		if isMissing && vacant != nil && c.rollouts.rules.yieldsToMissingReplicas(s, vacant) {
+		if isMissing && vacant != nil && c.rollouts.rules.yieldsToMissingReplicas(s, *vacant) {
 			if targets == nil {
 				targets = c.scheduler.NewTargetSelector(s, r)
 			}

@@ -37,8 +37,8 @@ func (c *replicaController) needsSlotChange(s *store.Service, w *store.Worker) b
 	}
 	switch {
 	case sl.Phase == store.PhaseFinished && sl.PredecessorID == 0:
-		return c.rules.mustRemoveFinishedSlot(s, sl, w)
-	case c.rules.keepsEvictedSlot(s, sl, w):
+		return c.rules.mustRemoveFinishedSlot(s, *sl, w)
+	case c.rules.keepsEvictedSlot(s, *sl, w):
 		return !sl.IsEvicted()
 	case c.tasks.keepsJobSlot(s, sl):
 		return sl.IsEvicted() && !w.Evicted
@@ -48,13 +48,13 @@ func (c *replicaController) needsSlotChange(s *store.Service, w *store.Worker) b
 
 // mustRemoveFinishedSlot is needsSlotChange for a finished slot. That outlasts a drain or an eviction, and a completed one
 // also the loss of a label, so that its task does not run again when the worker returns.
-func (c currentReplicaRules) mustRemoveFinishedSlot(s *store.Service, sl *store.Slot, w *store.Worker) bool {
+func (c currentReplicaRules) mustRemoveFinishedSlot(s *store.Service, sl store.Slot, w *store.Worker) bool {
 	return !s.Config.Placement.Admits(w.Terms) && sl.Restart.Failed && !c.store.RunsJobAtMostOnce(s)
 }
 
 // keepsEvictedSlot reports whether the task of sl stays assigned although w is evicted. No other worker could replace it,
 // and the exit of a task that was told to stop would not show that it has completed.
-func (c currentReplicaRules) keepsEvictedSlot(s *store.Service, sl *store.Slot, w *store.Worker) bool {
+func (c currentReplicaRules) keepsEvictedSlot(s *store.Service, sl store.Slot, w *store.Worker) bool {
 	if !w.Evicted || w.IsDraining() || sl.TaskID == 0 || sl.PredecessorID != 0 || sl.AwaitedTaskID != 0 {
 		return false
 	}
@@ -75,7 +75,7 @@ func (c *replicaController) toggleGlobalSlot(s *store.Service, w *store.Worker, 
 	switch sl := s.GetSlot(w.Index + 1); {
 	case sl == nil:
 		c.placeGlobalSlot(s, w.Index+1, store.Slot{Cause: cause, Revision: s.GetNewSlotRevision(c.store).Number})
-	case c.rules.keepsEvictedSlot(s, sl, w) || c.tasks.keepsJobSlot(s, sl) || s.Config.Placement.Admits(w.Terms) && !c.scheduler.ReleasesGlobalSlots(w):
+	case c.rules.keepsEvictedSlot(s, *sl, w) || c.tasks.keepsJobSlot(s, sl) || s.Config.Placement.Admits(w.Terms) && !c.scheduler.ReleasesGlobalSlots(w):
 		next := *sl
 		next.Exempt, next.Rollout = w.Evicted, 0
 		if sl.IsEvicted() && !w.Evicted {
@@ -164,7 +164,7 @@ func (c *replicaController) placeGlobalSlot(s *store.Service, number uint32, nex
 		c.tasks.removeSlotAndSchedule(s, number, store.DeferCause(next.Cause))
 	default:
 		next.Phase, next.Cause = store.PhaseUnplaced, store.DeferCause(next.Cause)
-		next.Reservation = cmp.Or(next.Reservation, c.rules.planReservation(s, number, &next))
+		next.Reservation = cmp.Or(next.Reservation, c.rules.planReservation(s, number, next))
 		if c.store.WriteSlot(s, number, &next); next.Exempt && s.Rollout.WaitsFor(&next) {
 			c.store.Queues.Enqueue(s)
 		}
@@ -192,18 +192,18 @@ func (c *replicaController) wakeGlobalSlots(w *store.Worker) {
 // wakeGlobalSlot makes the unplaced slot that the service with index has on w vacant, if it can get a task or a reservation.
 func (c *replicaController) wakeGlobalSlot(index uint32, w *store.Worker) {
 	s, number := c.store.Services.Get(index), w.Index+1
-	if sl := s.GetSlot(number); c.rules.canPlaceGlobalSlot(s, sl, w) || c.rules.planReservation(s, number, sl) != nil ||
+	if sl := s.GetSlot(number); c.rules.canPlaceGlobalSlot(s, *sl, w) || c.rules.planReservation(s, number, *sl) != nil ||
 		c.volumes.canPrepareSlot(s, s.GetGlobalSlotRevision(sl, w), number) {
 		s = c.store.EditService(index)
 		next := sl.Vacate(sl.Cause)
-		next.Reservation = c.rules.reserveForGlobalSlot(s, sl, w)
+		next.Reservation = c.rules.reserveForGlobalSlot(s, *sl, w)
 		c.store.WriteSlot(s, number, next)
 		c.store.Queues.Enqueue(s)
 	}
 }
 
 // canPlaceGlobalSlot reports whether w takes the next task of its slot sl, beside the predecessor or in place of it.
-func (c currentReplicaRules) canPlaceGlobalSlot(s *store.Service, sl *store.Slot, w *store.Worker) bool {
-	return c.scheduler.AcceptsInSlot(w, s.GetGlobalSlotRevision(sl, w), w.Index+1) ||
-		c.rollouts.findWorkerToHoldOn(s, sl.PredecessorID, s.GetSlotRevision(sl)) != nil
+func (c currentReplicaRules) canPlaceGlobalSlot(s *store.Service, sl store.Slot, w *store.Worker) bool {
+	return c.scheduler.AcceptsInSlot(w, s.GetGlobalSlotRevision(&sl, w), w.Index+1) ||
+		c.rollouts.findWorkerToHoldOn(s, sl.PredecessorID, s.GetSlotRevision(&sl)) != nil
 }

@@ -30,9 +30,9 @@ func reservesResources(template *store.Template) bool {
 }
 
 // reserveForGlobalSlot returns the reservation with which the slot sl of s, which fits on w now, waits for its turn.
-func (c currentReplicaRules) reserveForGlobalSlot(s *store.Service, sl *store.Slot, w *store.Worker) *statepb.ReservationRecord {
+func (c currentReplicaRules) reserveForGlobalSlot(s *store.Service, sl store.Slot, w *store.Worker) *statepb.ReservationRecord {
 	if sl.Reservation != nil || !c.rules.canPlaceGlobalSlot(s, sl, w) {
 		return sl.Reservation
 	}
-	return store.NewReservation(w.Index, s.GetGlobalSlotRevision(sl, w).Template)
+	return store.NewReservation(w.Index, s.GetGlobalSlotRevision(&sl, w).Template)
 }

@@ -22,7 +22,7 @@ func beginReturnPeriod(previous *store.RestartState, clockMs int64) *store.Resta
 }
 
 // hasEndedInEviction reports whether a failure of the task of sl counts as the effect of an eviction.
-func (o currentOrchestratorRules) hasEndedInEviction(s *store.Service, sl *store.Slot) bool {
+func (o currentOrchestratorRules) hasEndedInEviction(s *store.Service, sl store.Slot) bool {
 	return s.IsGlobal() && !s.Config.Spec.GetJob() &&
 		(sl.IsEvicted() || (sl.Restart != nil && sl.Restart.DueClockMs > o.store.ClockMs))
 }

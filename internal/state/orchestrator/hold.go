@@ -100,11 +100,11 @@ func hasUnplacedReplicas(s *store.Service) bool {
 // yieldsToMissingReplicas reports whether missing replicas are placed before the vacant slot, whose predecessor still
 // serves. A missing replica that fits counts as unready in canStopPredecessor, so a hold that took its capacity could be
 // canceled and repeated without end.
-func (c currentRolloutRules) yieldsToMissingReplicas(s *store.Service, vacant *store.Slot) bool {
-	if !s.Rollout.WaitsFor(vacant) || !c.tasks.canReinstate(vacant) {
+func (c currentRolloutRules) yieldsToMissingReplicas(s *store.Service, vacant store.Slot) bool {
+	if !s.Rollout.WaitsFor(&vacant) || !c.tasks.canReinstate(&vacant) {
 		return false
 	}
-	r, id := s.GetSlotRevision(vacant), vacant.PredecessorID
+	r, id := s.GetSlotRevision(&vacant), vacant.PredecessorID
 	return c.store.FindTask(id).IsServing() && c.tasks.holdsSuccessor(s, id, r) && c.findWorkerToHoldOn(s, id, r) == nil
 }
 
@@ -170,7 +170,7 @@ func (c *rolloutController) endHold(s *store.Service, t *store.Task) {
 		cause = store.DeferCause(t.Cause)
 	}
 	vacant := current.Vacate(cause)
-	c.revisions.rules.recordProgress(s, current, false)
+	c.revisions.rules.recordProgress(s, *current, false)
 	c.store.Queues.Enqueue(s)
 	switch {
 	case current.PredecessorID == t.ID:

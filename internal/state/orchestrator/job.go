@@ -177,7 +177,7 @@ func (c *taskController) finishJob(s *store.Service, t *store.Task, exit *statep
 		Phase: store.PhaseFinished, Cause: previous.Cause, Revision: previous.Revision,
 		Restart: &store.RestartState{WindowClockMs: c.store.ClockMs, Failed: hasFailed},
 	}
-	c.revisions.rules.recordProgress(s, previous, !hasFailed)
+	c.revisions.rules.recordProgress(s, *previous, !hasFailed)
 	c.emitFailureEvent(s, next, description)
 	c.store.WriteSlot(s, t.Slot, next)
 }

@@ -106,9 +106,9 @@ func (level1RolloutRules) getRolloutWakeTime(s *store.Service) int64 {
 }
 
 // isMonitored counts the exit of an updated task only within the monitor period of that task.
-func (c level1RolloutRules) isMonitored(s *store.Service, t *store.Task, sl *store.Slot) bool {
+func (c level1RolloutRules) isMonitored(s *store.Service, t *store.Task, sl store.Slot) bool {
 	r := &s.Rollout
-	return r.IsActive() && (r.WaitsFor(sl) || t.Rollout == r.Number && c.store.ClockMs-t.RunningClockMs <= getLevel1MonitorMs(s.GetRolloutPolicy()))
+	return r.IsActive() && (r.WaitsFor(&sl) || t.Rollout == r.Number && c.store.ClockMs-t.RunningClockMs <= getLevel1MonitorMs(s.GetRolloutPolicy()))
 }
 
 // failStalledRollout rolls back also while evictions are paused.

@@ -42,7 +42,9 @@ func (o level1OrchestratorRules) planRestart(s *store.Service, t *store.Task, pr
 
 func (level1OrchestratorRules) hasDoneSuccessorsWork(*store.Service, *store.Task) bool { return false }
 
-func (level1OrchestratorRules) finishExit(*store.Task, *store.Slot, bool, string) {}
+func (level1OrchestratorRules) finishExit(_ *store.Task, next store.Slot, _ bool, _ string) store.Slot {
+	return next
+}
 
 func (level1OrchestratorRules) revertSlot(*store.Service, uint32, *api.Cause) {}
 
@@ -81,7 +83,7 @@ func (level1RevisionRules) preserveOutcome(*store.Service) {}
 
 func (level1RevisionRules) planFirstBatch(*store.Service, *api.ServiceSpec, bool) {}
 
-func (c level1RevisionRules) recordProgress(s *store.Service, sl *store.Slot, _ bool) {
+func (c level1RevisionRules) recordProgress(s *store.Service, sl store.Slot, _ bool) {
 	c.level2RevisionRules.recordProgress(s, sl, false)
 }
 
@@ -105,7 +107,7 @@ func (level1ReplicaRules) findUnavailableSlot(*store.Service) (number, canaryNum
 func (level1ReplicaRules) canRebalanceTask(*store.Task) bool { return true }
 
 // mustRemoveFinishedSlot treats a finished slot like any other.
-func (c level1ReplicaRules) mustRemoveFinishedSlot(s *store.Service, _ *store.Slot, w *store.Worker) bool {
+func (c level1ReplicaRules) mustRemoveFinishedSlot(s *store.Service, _ store.Slot, w *store.Worker) bool {
 	return !s.Config.Placement.Admits(w.Terms) || c.scheduler.ReleasesGlobalSlots(w)
 }
 
@@ -139,6 +141,6 @@ func (c level1WorkerRules) reconcileTask(w *store.Worker, t *store.Task, cause *
 func (level1WorkerRules) canMoveAtOnce(*store.Service, *store.Worker, *store.Task) bool { return false }
 
 // shouldReinstate never reinstates an outdated predecessor.
-func (c level1WorkerRules) shouldReinstate(s *store.Service, sl *store.Slot) bool {
-	return c.tasks.canReinstate(sl) && !c.tasks.isOutdated(s, sl.PredecessorID)
+func (c level1WorkerRules) shouldReinstate(s *store.Service, sl store.Slot) bool {
+	return c.tasks.canReinstate(&sl) && !c.tasks.isOutdated(s, sl.PredecessorID)
 }

@@ -32,11 +32,11 @@ func (level2TaskRules) isOverdue(*store.Task) bool { return false }
 
 type level2RolloutRules struct{ level3RolloutRules }
 
-func (level2RolloutRules) hasOutdatedPredecessor(*store.Service, *store.Slot) bool { return false }
+func (level2RolloutRules) hasOutdatedPredecessor(*store.Service, store.Slot) bool { return false }
 
 func (level2RolloutRules) gainsNothingByStop(*store.Service, *store.Task) bool { return false }
 
-func (level2RolloutRules) yieldsToMissingReplicas(*store.Service, *store.Slot) bool { return false }
+func (level2RolloutRules) yieldsToMissingReplicas(*store.Service, store.Slot) bool { return false }
 
 // canHoldOnOtherWorker assumes that every worker has the image of t.
 func (c level2RolloutRules) canHoldOnOtherWorker(s *store.Service, t *store.Task) bool {

@@ -54,7 +54,7 @@ func (o level3OrchestratorRules) planRestart(s *store.Service, t *store.Task, pr
 	return next, phase
 }
 
-func (level3OrchestratorRules) hasEndedInEviction(*store.Service, *store.Slot) bool { return false }
+func (level3OrchestratorRules) hasEndedInEviction(*store.Service, store.Slot) bool { return false }
 
 type level3RevisionRules struct{ level4RevisionRules }
 
@@ -120,7 +120,7 @@ func (c level3RolloutRules) gainsNothingByStop(s *store.Service, t *store.Task) 
 type level3ReplicaRules struct{ level4ReplicaRules }
 
 // mustRemoveFinishedSlot also removes a completed slot whose worker has lost a label.
-func (level3ReplicaRules) mustRemoveFinishedSlot(s *store.Service, _ *store.Slot, w *store.Worker) bool {
+func (level3ReplicaRules) mustRemoveFinishedSlot(s *store.Service, _ store.Slot, w *store.Worker) bool {
 	return !s.Config.Placement.Admits(w.Terms)
 }
 
@@ -128,13 +128,13 @@ func (c level3ReplicaRules) mustRemoveVacantSlot(_ *store.Service, w *store.Work
 	return c.scheduler.ReleasesGlobalSlots(w)
 }
 
-func (level3ReplicaRules) keepsEvictedSlot(*store.Service, *store.Slot, *store.Worker) bool {
+func (level3ReplicaRules) keepsEvictedSlot(*store.Service, store.Slot, *store.Worker) bool {
 	return false
 }
 
 // canPlaceGlobalSlot ignores the room in place of the predecessor.
-func (c level3ReplicaRules) canPlaceGlobalSlot(s *store.Service, sl *store.Slot, w *store.Worker) bool {
-	return c.scheduler.AcceptsInSlot(w, s.GetGlobalSlotRevision(sl, w), w.Index+1)
+func (c level3ReplicaRules) canPlaceGlobalSlot(s *store.Service, sl store.Slot, w *store.Worker) bool {
+	return c.scheduler.AcceptsInSlot(w, s.GetGlobalSlotRevision(&sl, w), w.Index+1)
 }
 
 func (level3ReplicaRules) recordInterruption(*store.Service, *store.Worker) {}
@@ -150,7 +150,7 @@ func (c level3ReplicaRules) placeRestrictedSlots(s *store.Service, r *store.Pars
 	}
 }
 
-func (level3ReplicaRules) planReservation(*store.Service, uint32, *store.Slot) *statepb.ReservationRecord {
+func (level3ReplicaRules) planReservation(*store.Service, uint32, store.Slot) *statepb.ReservationRecord {
 	return nil
 }
 

@@ -56,12 +56,12 @@ type level4ReplicaRules struct{ currentReplicaRules }
 
 func (level4ReplicaRules) awaitsGlobalScan(*store.Service) bool { return false }
 
-func (level4ReplicaRules) reserveForGlobalSlot(_ *store.Service, sl *store.Slot, _ *store.Worker) *statepb.ReservationRecord {
+func (level4ReplicaRules) reserveForGlobalSlot(_ *store.Service, sl store.Slot, _ *store.Worker) *statepb.ReservationRecord {
 	return sl.Reservation
 }
 
 // keepsEvictedSlot keeps only a task that may complete during the eviction.
-func (c level4ReplicaRules) keepsEvictedSlot(s *store.Service, sl *store.Slot, w *store.Worker) bool {
+func (c level4ReplicaRules) keepsEvictedSlot(s *store.Service, sl store.Slot, w *store.Worker) bool {
 	return s.Config.Spec.GetRestart().GetCondition() != api.RestartCondition_RESTART_CONDITION_ANY && c.currentReplicaRules.keepsEvictedSlot(s, sl, w)
 }
 

@@ -145,7 +145,7 @@ func (c currentWorkerRules) reconcileTask(w *store.Worker, t *store.Task, cause 
 		// keeps a task that never becomes ready from blocking a drain.
 		c.tasks.stopTask(t.ID, cause, reasonOfWorker)
 		next = *current.Vacate(cause)
-		next.Exempt, reinstates = w.Evicted && !c.tasks.canReinstate(&next), !s.Rollout.WaitsFor(&next) && c.rules.shouldReinstate(s, &next)
+		next.Exempt, reinstates = w.Evicted && !c.tasks.canReinstate(&next), !s.Rollout.WaitsFor(&next) && c.rules.shouldReinstate(s, next)
 	case isCurrent && isEvicted:
 		// The task stays assigned, so that it keeps running if its worker returns before the replacement is ready.
 		next = *current.Demote(cause)
@@ -158,7 +158,7 @@ func (c currentWorkerRules) reconcileTask(w *store.Worker, t *store.Task, cause 
 		next = *current.Vacate(cause)
 	case !isCurrent && w.Evicted && (current.Moving || current.Phase == store.PhaseVacant && !current.Exempt && !c.store.IsLevel1()):
 		next.Moving, next.Exempt = false, current.Phase == store.PhaseVacant
-	case !isCurrent && c.rules.shouldReinstate(s, current):
+	case !isCurrent && c.rules.shouldReinstate(s, *current):
 		reinstates = true
 	default:
 		return
@@ -181,7 +181,7 @@ func (c currentWorkerRules) canMoveAtOnce(s *store.Service, w *store.Worker, t *
 
 // shouldReinstate reports whether the predecessor of a slot becomes its task again, because the reason for its move has
 // ended. An outdated one does too if no replacement has been placed; a rollout then replaces it as the policy says.
-func (c currentWorkerRules) shouldReinstate(s *store.Service, sl *store.Slot) bool {
-	isUnplacedMove := sl.Phase == store.PhaseVacant && (sl.Exempt || !s.Rollout.WaitsFor(sl)) && !s.Removed
-	return c.tasks.canReinstate(sl) && (isUnplacedMove || !c.tasks.isOutdated(s, sl.PredecessorID))
+func (c currentWorkerRules) shouldReinstate(s *store.Service, sl store.Slot) bool {
+	isUnplacedMove := sl.Phase == store.PhaseVacant && (sl.Exempt || !s.Rollout.WaitsFor(&sl)) && !s.Removed
+	return c.tasks.canReinstate(&sl) && (isUnplacedMove || !c.tasks.isOutdated(s, sl.PredecessorID))
 }

@@ -271,8 +271,8 @@ func (c *revisionController) wakeRollout(s *store.Service) {
 }
 
 // recordProgress notes that the task of sl has become ready or has exited, if sl is in the batch.
-func (c currentRevisionRules) recordProgress(s *store.Service, sl *store.Slot, succeeded bool) {
-	if r := &s.Rollout; r.WaitsFor(sl) {
+func (c currentRevisionRules) recordProgress(s *store.Service, sl store.Slot, succeeded bool) {
+	if r := &s.Rollout; r.WaitsFor(&sl) {
 		r.ProgressClockMs, r.HasReadyTask = c.store.ClockMs, r.HasReadyTask || succeeded
 	}
 }

@@ -97,15 +97,15 @@ func (c currentRolloutRules) getRolloutWakeTime(s *store.Service) int64 {
 
 // isMonitored reports whether the exit of t, the task of sl, counts against the active rollout: the first exit of each
 // updated slot does, until the rollout has completed.
-func (c currentRolloutRules) isMonitored(s *store.Service, t *store.Task, sl *store.Slot) bool {
+func (c currentRolloutRules) isMonitored(s *store.Service, t *store.Task, sl store.Slot) bool {
 	switch r := &s.Rollout; {
 	case !r.IsActive():
 		return false
-	case r.WaitsFor(sl):
+	case r.WaitsFor(&sl):
 		return true
 	default:
 		// A slot of a superseded revision with the same task spec is updated too, although the rollout passes over it.
-		return s.GetSlotRevision(sl) != s.Config.GetStableRevision() && t.Template.RunsLike(s.Config.Template) &&
+		return s.GetSlotRevision(&sl) != s.Config.GetStableRevision() && t.Template.RunsLike(s.Config.Template) &&
 			(sl.Restart == nil || sl.Restart.ExitRollout != r.Number)
 	}
 }

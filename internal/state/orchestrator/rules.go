@@ -12,6 +12,8 @@ import (
 // The rules of an earlier level embed those of the next one, and replace only what differs. For example, level2TaskRules
 // replaces isOverdue, because level 3 introduced the timeouts, and that replacement also applies at level 1.
 // A rule must call another one through the field rules too, or it would bypass the replacement.
+//
+// A rule takes a slot by value, because a pointer that is passed to an interface method escapes to the heap.
 
 // selectRules gives o and each controller the rules of the store's feature level. It allocates nothing, because each type holds
 // only one pointer.
@@ -70,9 +72,9 @@ type orchestratorRules interface {
 	// Exits of tasks.
 
 	planRestart(s *store.Service, t *store.Task, previous *store.RestartState, exitCode int32) (*store.RestartState, store.Phase)
-	hasEndedInEviction(s *store.Service, sl *store.Slot) bool
+	hasEndedInEviction(s *store.Service, sl store.Slot) bool
 	hasDoneSuccessorsWork(s *store.Service, t *store.Task) bool
-	finishExit(t *store.Task, next *store.Slot, isFinal bool, description string)
+	finishExit(t *store.Task, next store.Slot, isFinal bool, description string) store.Slot
 	revertSlot(s *store.Service, number uint32, cause *api.Cause)
 	recordStoppedTask(t *store.Task)
 
@@ -109,7 +111,7 @@ type revisionRules interface {
 
 	planFirstBatch(s *store.Service, previous *api.ServiceSpec, followsFailure bool)
 	revisitSlot(s *store.Service, number uint32, cause *api.Cause)
-	recordProgress(s *store.Service, sl *store.Slot, succeeded bool)
+	recordProgress(s *store.Service, sl store.Slot, succeeded bool)
 }
 
 type currentTaskRules struct{ *taskController }
@@ -137,7 +139,7 @@ type rolloutRules interface {
 
 	// Failures.
 
-	isMonitored(s *store.Service, t *store.Task, sl *store.Slot) bool
+	isMonitored(s *store.Service, t *store.Task, sl store.Slot) bool
 	failStalledRollout(s *store.Service)
 	explainUnreadySlots(s *store.Service) string
 	checkFallback(s *store.Service, fallback *api.Revision) error
@@ -145,13 +147,13 @@ type rolloutRules interface {
 	// Predecessors and held tasks.
 
 	reinstateCompliantPredecessors(s *store.Service)
-	hasOutdatedPredecessor(s *store.Service, sl *store.Slot) bool
+	hasOutdatedPredecessor(s *store.Service, sl store.Slot) bool
 	stopUnreplacedPredecessor(t *store.Task)
 	stopRemotePredecessor(s *store.Service, t *store.Task, cause *api.Cause)
 	movesAsInDrain(s *store.Service, t *store.Task) bool
 	gainsNothingByStop(s *store.Service, t *store.Task) bool
 	canHoldOnOtherWorker(s *store.Service, t *store.Task) bool
-	yieldsToMissingReplicas(s *store.Service, vacant *store.Slot) bool
+	yieldsToMissingReplicas(s *store.Service, vacant store.Slot) bool
 }
 
 type currentReplicaRules struct{ *replicaController }
@@ -165,18 +167,18 @@ type replicaRules interface {
 
 	// Global services.
 
-	mustRemoveFinishedSlot(s *store.Service, sl *store.Slot, w *store.Worker) bool
+	mustRemoveFinishedSlot(s *store.Service, sl store.Slot, w *store.Worker) bool
 	mustRemoveVacantSlot(s *store.Service, w *store.Worker) bool
-	keepsEvictedSlot(s *store.Service, sl *store.Slot, w *store.Worker) bool
-	canPlaceGlobalSlot(s *store.Service, sl *store.Slot, w *store.Worker) bool
-	reserveForGlobalSlot(s *store.Service, sl *store.Slot, w *store.Worker) *statepb.ReservationRecord
+	keepsEvictedSlot(s *store.Service, sl store.Slot, w *store.Worker) bool
+	canPlaceGlobalSlot(s *store.Service, sl store.Slot, w *store.Worker) bool
+	reserveForGlobalSlot(s *store.Service, sl store.Slot, w *store.Worker) *statepb.ReservationRecord
 	recordInterruption(s *store.Service, w *store.Worker)
 	recordWorkerRemoval(w *store.Worker)
 
 	// Slots that wait for their volumes.
 
 	placeRestrictedSlots(s *store.Service, r *store.ParsedRevision)
-	planReservation(s *store.Service, number uint32, sl *store.Slot) *statepb.ReservationRecord
+	planReservation(s *store.Service, number uint32, sl store.Slot) *statepb.ReservationRecord
 	scanWaiters()
 }
 
@@ -200,6 +202,6 @@ type workerRules interface {
 	updateLostFlag(w *store.Worker, t *store.Task) *store.Task
 	reconcileTask(w *store.Worker, t *store.Task, cause *api.Cause)
 	canMoveAtOnce(s *store.Service, w *store.Worker, t *store.Task) bool
-	shouldReinstate(s *store.Service, sl *store.Slot) bool
+	shouldReinstate(s *store.Service, sl store.Slot) bool
 	wakeHolds(w *store.Worker)
 }

@@ -87,7 +87,7 @@ func (o *Orchestrator) applyExit(t *store.Task, statusUpdate *statepb.TaskStatus
 	next := previous.Vacate(cause)
 	next.Rollout, next.Exempt = 0, false
 	next.Restart, next.Phase = o.rules.planRestart(s, t, previous.Restart, statusUpdate.GetExitCode())
-	if statusUpdate.GetExitCode() != 0 && next.Phase == store.PhaseFinished && o.rules.hasEndedInEviction(s, &previous) {
+	if statusUpdate.GetExitCode() != 0 && next.Phase == store.PhaseFinished && o.rules.hasEndedInEviction(s, previous) {
 		next.Restart, next.Phase = &store.RestartState{WindowClockMs: o.store.ClockMs, DueClockMs: o.store.ClockMs}, store.PhaseDelayed
 	}
 	// A job that never had a process, as after a failed pull, can be retried without repeating any work.
@@ -96,14 +96,14 @@ func (o *Orchestrator) applyExit(t *store.Task, statusUpdate *statepb.TaskStatus
 		next.Restart.ExitRollout = 0
 	}
 	next.Moving = next.Moving && next.Phase == store.PhaseDelayed
-	o.rules.finishExit(t, next, completed || isLastRun, description)
+	*next = o.rules.finishExit(t, *next, completed || isLastRun, description)
 	if o.store.ReservesForRestartOf(t) {
 		next.Reservation = store.NewReservation(store.GetWorkerIndex(t.ID), t.Template)
 	}
 	o.store.WriteSlot(s, t.Slot, next)
 
-	o.revisions.rules.recordProgress(s, &previous, completed)
-	if !completed && o.rollouts.rules.isMonitored(s, t, &previous) {
+	o.revisions.rules.recordProgress(s, previous, completed)
+	if !completed && o.rollouts.rules.isMonitored(s, t, previous) {
 		o.rollouts.countRolloutFailure(s, description)
 	}
 	if next.PredecessorID != 0 && s.Rollout.IsPaused() {
@@ -116,16 +116,17 @@ func (currentOrchestratorRules) hasDoneSuccessorsWork(s *store.Service, t *store
 	return spec.EqualsExceptSecretVersions(t.Template.Spec, s.GetSlotRevision(s.GetSlot(t.Slot)).Template.Spec)
 }
 
-// finishExit applies the consequences of the exit of t before next is stored as its slot. It stops a predecessor that a finished
+// finishExit applies the consequences of the exit of t to its slot next, and returns that. It stops a predecessor that a finished
 // slot no longer needs, records whether t has proved its revision, and reports a failure. isFinal is set if no task may repeat t.
-func (o currentOrchestratorRules) finishExit(t *store.Task, next *store.Slot, isFinal bool, description string) {
+func (o currentOrchestratorRules) finishExit(t *store.Task, next store.Slot, isFinal bool, description string) store.Slot {
 	if next.Phase == store.PhaseFinished && next.PredecessorID != 0 && (isFinal || o.store.GetWorkerOf(next.PredecessorID).Evicted) {
 		o.tasks.stopTask(next.PredecessorID, next.Cause, reasonOfWorker)
 		next.PredecessorID = 0
 	}
 	s := o.store.EditServiceOf(t)
 	s.Proven = s.Proven || !s.Rollout.IsActive() && !s.Rollout.IsPaused() && o.revisions.provesRevision(s, t)
-	o.tasks.emitFailureEvent(s, next, description)
+	o.tasks.emitFailureEvent(s, &next, description)
+	return next
 }
 
 // revertSlot returns a slot whose start-first update has failed to the revision of its predecessor.

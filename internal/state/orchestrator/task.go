@@ -291,7 +291,7 @@ func (c *taskController) finishReplacement(s *store.Service, t *store.Task) {
 		return
 	}
 	c.stopTask(next.PredecessorID, store.DeferCause(t.Cause), getReplacementReason(t))
-	c.revisions.rules.recordProgress(s, &next, true)
+	c.revisions.rules.recordProgress(s, next, true)
 	next.PredecessorID, next.Moving, next.Rollout = 0, false, 0
 	if next.Phase == store.PhaseStarting {
 		next.Phase = store.PhaseSteady

@@ -7,8 +7,8 @@ import (
 
 // planReservation returns a new reservation for the slot with number, which has no task, or nil. A slot that waits for the
 // previous writer of its local volumes keeps the CPU and memory that the stop of that task has freed.
-func (c currentReplicaRules) planReservation(s *store.Service, number uint32, sl *store.Slot) *statepb.ReservationRecord {
-	r := s.GetSlotRevision(sl)
+func (c currentReplicaRules) planReservation(s *store.Service, number uint32, sl store.Slot) *statepb.ReservationRecord {
+	r := s.GetSlotRevision(&sl)
 	demand := r.Template.Demand
 	if sl.Reservation != nil || sl.PredecessorID != 0 || !c.store.ClassifyData(r.Template).IsPinned ||
 		(demand.CPUMillis == 0 && demand.MemoryMiB == 0) {

@@ -56,7 +56,7 @@ func (c *replicaController) placeRestrictedSlot(s *store.Service, number uint32,
 		return true
 	}
 	next.Phase, next.Cause = store.PhaseUnplaced, store.DeferCause(next.Cause)
-	next.AwaitedWorker, next.Reservation = affinity.GetAwaitedWorker(), cmp.Or(next.Reservation, c.rules.planReservation(s, number, &next))
+	next.AwaitedWorker, next.Reservation = affinity.GetAwaitedWorker(), cmp.Or(next.Reservation, c.rules.planReservation(s, number, next))
 	c.tasks.rules.chargeVolumeCheck(s.GetSlotRevision(&next).Template, number)
 	c.store.WriteSlot(s, number, &next)
 	if next.Exempt && s.Rollout.WaitsFor(&next) {
@@ -120,7 +120,7 @@ func (c *replicaController) wakeRestrictedSlot(waiter store.SlotReference, index
 	affinity := c.scheduler.FindAffinity(s.GetSlotRevision(sl), waiter.Number)
 	awaitsWorker := affinity.IsRestricted && affinity.GetAwaitedWorker() == index
 	canPrepare := c.volumes.canPrepareSlot(s, s.GetSlotRevision(sl), waiter.Number)
-	if canPrepare || !awaitsWorker || c.findRestrictedWorker(s, waiter.Number, sl) != nil || c.rules.planReservation(s, waiter.Number, sl) != nil {
+	if canPrepare || !awaitsWorker || c.findRestrictedWorker(s, waiter.Number, sl) != nil || c.rules.planReservation(s, waiter.Number, *sl) != nil {
 		s = c.store.EditService(waiter.ServiceIndex)
 		c.store.WriteSlot(s, waiter.Number, sl.Vacate(sl.Cause))
 		c.store.Queues.Enqueue(s)

@@ -27,7 +27,7 @@ const waitKeyDemandBytes = 12
 // A service with several revisions gets groups of its own, because it may be woken for one that it does not need, and
 // would then not queue the next member.
 func (st *Store) makeWaitKey(r *ParsedRevision, hasSeveralRevisions bool) string {
-	key := binary.BigEndian.AppendUint32(nil, r.Template.Demand.CPUMillis)
+	key := binary.BigEndian.AppendUint32(make([]byte, 0, 64), r.Template.Demand.CPUMillis)
 	key = binary.BigEndian.AppendUint32(key, r.Template.Demand.MemoryMiB)
 	key = binary.BigEndian.AppendUint32(key, r.Template.Demand.SpecKiB)
 	if r.Spec.GetPlacement().GetMaxReplicasPerWorker() != 0 || hasSeveralRevisions {
