@@ -2,6 +2,7 @@ package worker
 
 import (
 	"context"
+	"errors"
 	"os"
 	"path/filepath"
 	"strings"
@@ -10,9 +11,12 @@ import (
 
 	"github.com/samber/lo"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/internal/verify/knownissue"
+	"github.com/quorate/quorate/internal/verify/prerequisite"
 	"github.com/quorate/quorate/internal/wire/statepb"
 	"github.com/quorate/quorate/internal/wire/workerpb"
 	"github.com/quorate/quorate/internal/worker/driver"
@@ -183,6 +187,33 @@ func TestFailedOrderIsRetriedAndKeepsItsMessage(t *testing.T) {
 		advanceClock(2 * volumeRetryInterval)
 		c.expectVolumeUpdates(&statepb.VolumeUpdate{CopyId: 7, MarkerVersion: 1, Outcome: statepb.CopyOutcome_COPY_OUTCOME_DONE})
 	})
+}
+
+func TestCancelledMoveRestartsItsTaskIfTheSourceCannotWrite(t *testing.T) {
+	var mountErr, violation error
+	runWithStore(t, 5, func(t *testing.T, c *fakeCluster) {
+		c.startVolumeTask()
+		directory := c.getCopyPath(7, "")
+		if mountErr = unix.Mount(directory, directory, "", unix.MS_BIND, ""); mountErr != nil {
+			return
+		}
+		defer func() { _ = unix.Unmount(directory, unix.MNT_DETACH) }()
+		require.NoError(t, unix.Mount("", directory, "", unix.MS_BIND|unix.MS_REMOUNT|unix.MS_RDONLY, ""))
+		stopOrders := createCopyOrder(7, 3)
+		stopOrders[0].Marker.IsActive, stopOrders[0].Marker.IsMoving = false, true
+		c.commitAssignment(&workerpb.Assignment{CopyOrders: stopOrders})
+		c.expectRunning()
+		c.commitAssignment(&workerpb.Assignment{Tasks: createVolumeTask(2), CopyOrders: createCopyOrder(7, 4)})
+		advanceClock(time.Minute)
+		c.expectVolumeUpdates(&statepb.VolumeUpdate{CopyId: 7, MarkerVersion: 4, Outcome: statepb.CopyOutcome_COPY_OUTCOME_FAILED})
+		if len(c.driver.ListRunning()) == 0 {
+			violation = errors.New("the task has not started a minute after the cancellation")
+		}
+	})
+	if mountErr != nil {
+		prerequisite.SkipMissing(t, "a bind mount needs root")
+	}
+	knownissue.ExpectFailure(t, "TASK-161", violation)
 }
 
 func TestTaskWaitsForAnUnmountedDisk(t *testing.T) {

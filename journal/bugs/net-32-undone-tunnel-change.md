@@ -28,6 +28,6 @@ A barrier of the whole cluster was rejected without being built: a large fleet a
 **Cost.** After a change to WireGuard, packets with the address of a pending worker stay unauthenticated until its agent runs or it is removed. `network update` says so, and `network show` lists those
 workers. A change rewrites each worker's route once.
 
-**Limit.** A stopped agent changes nothing in its kernel. If it has acknowledged, and stops while it still waits for a second stopped agent, those two workers lose each other when the second returns.
+**Limit.** [NET-83](net-83-two-stopped-agents.md) remains with two stopped agents.
 
 **Tests of level 5.** `TestChangeToWireGuardKeepsAStoppedAgentsTasksReachable`, `TestPeersKeepThePreviousTunnelUntilItsWorkerAcknowledges` and `TestWorkerCanAcknowledgeOnlyTheCurrentTunnel`.

@@ -10,6 +10,6 @@
 
 **Rejected.** Deleting a reserve file gives its room to whichever task writes first. Cancelling the move would leave the operator without a way off the full disk.
 
-**Cost.** One more inode and block for each copy. A file system that copies on write may still refuse the write, and a read-only one always does.
+**Cost.** One more inode and block for each copy. A file system that copies on write may still refuse the write, and a read-only one always does ([TASK-161](task-161-source-cannot-write-its-marker.md)).
 
 **Test.** `TestMarkersAreReplacedOnAFullDisk`.

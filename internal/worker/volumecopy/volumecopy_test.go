@@ -17,6 +17,8 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
+	"github.com/quorate/quorate/internal/verify/knownissue"
+	"github.com/quorate/quorate/internal/verify/prerequisite"
 	"github.com/quorate/quorate/internal/wire/workerpb"
 )
 
@@ -344,4 +346,23 @@ func TestManifestIsBounded(t *testing.T) {
 	connection, _ := startReceiver(t, target)
 	_, err := readManifest(&frameStream{stream: pipeStream{connection}}, indexBytesPerEntry+10)
 	require.ErrorIs(t, err, errManifestTooLarge)
+}
+
+func TestPassLeavesTheDirtyPagesOfOtherProgramsAlone(t *testing.T) {
+	source, target := t.TempDir(), t.TempDir()
+	unrelated, err := os.Create(filepath.Join(t.TempDir(), "unrelated"))
+	require.NoError(t, err)
+	defer unrelated.Close()
+	_, err = unrelated.Write(makeContent(1, pageBytes))
+	require.NoError(t, err)
+	startTransfer(t, source, target).sendChanges(t)
+	var pages unix.Cachestat_t
+	if err := unix.Cachestat(uint(unrelated.Fd()), &unix.CachestatRange{}, &pages, 0); err != nil {
+		prerequisite.SkipMissing(t, "cachestat needs Linux 6.5")
+	}
+	var violation error
+	if pages.Dirty == 0 {
+		violation = errors.New("the pass has written back a file outside its directory")
+	}
+	knownissue.ExpectFailure(t, "HALT-97", violation)
 }

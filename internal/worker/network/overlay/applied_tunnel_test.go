@@ -1,12 +1,14 @@
 package overlay
 
 import (
+	"errors"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/internal/verify/knownissue"
 	"github.com/quorate/quorate/internal/wire/workerpb"
 )
 
@@ -39,6 +41,30 @@ func TestPeersKeepThePreviousTunnelUntilItsWorkerAcknowledges(t *testing.T) {
 		own.Tunnel.AppliedKind = previous
 		requireTransport(next, true, "this worker has not acknowledged")
 	}
+}
+
+func TestReturningWorkerAcceptsTheTunnelOfAStoppedAgent(t *testing.T) {
+	const previous, next = api.TunnelKind_TUNNEL_KIND_VXLAN, api.TunnelKind_TUNNEL_KIND_WIREGUARD
+	first := &workerpb.DirectoryRoute{Tunnel: &api.WorkerTunnel{AppliedKind: next}}
+	second := &workerpb.DirectoryRoute{Tunnel: &api.WorkerTunnel{AppliedKind: previous}, IsDown: true}
+	now, firstAtSecond, secondAtFirst := time.Unix(0, 0), &peer{route: first}, &peer{route: second}
+	runAgent := func(own *workerpb.DirectoryRoute, p *peer) {
+		for range 3 {
+			now = now.Add(transportOverlap)
+			(&peerSet{own: own, settings: &api.NetworkSettings{Tunnel: next}}).refreshTransport(p, now)
+		}
+	}
+	runAgent(first, secondAtFirst)
+	first.IsDown, second.IsDown = true, false
+	runAgent(second, firstAtSecond)
+	require.True(t, firstAtSecond.uses(secondAtFirst.sendTransport), "before the second worker's acknowledgement")
+	second.Tunnel.AppliedKind = next
+	runAgent(second, firstAtSecond)
+	var violation error
+	if !firstAtSecond.uses(secondAtFirst.sendTransport) {
+		violation = errors.New("the second worker does not accept the tunnel on which the first sends")
+	}
+	knownissue.ExpectFailure(t, "NET-83", violation)
 }
 
 func TestWorkerAcknowledgesATunnelOnlyOnceItSendsOnIt(t *testing.T) {
