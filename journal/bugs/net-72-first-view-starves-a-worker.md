@@ -1,4 +1,4 @@
-# NET-72: the worker that requested the first build of a large view got no view for a long time
+# NET-72: the worker that requested the first build of a large view then waited for its share for a long time
 
 Seen in `BenchmarkCommandsBesideSwarmViews` (by a model), before any release: one of 64 proxies with a view of 30,000 tasks had no view after 10 s.
 
@@ -8,8 +8,13 @@ Seen in `BenchmarkCommandsBesideSwarmViews` (by a model), before any release: on
 
 **Cause.** That worker paid for the whole first build, which takes 56 ms or more and serves all readers. Its share is 1/64 of 100 ms a second.
 
-**Fix.** A worker pays at most 5 ms of a build. The rest counts against a share of the view itself, for which all of its readers wait. While they wait, the view gets their part of the budget.
+**Fix.** The first build for a set of networks counts against a share of the view itself, for which nobody waits. While that share is unpaid, the worker pays for a further first build.
 
-**Test.** `TestFirstBuildOfASharedViewStarvesNoWorker`.
+**What failed.** Commit 33b1cf41 charged the view all of any build beyond 5 ms, and made its readers wait for that. In one run on an overloaded machine, 7 of 64 proxies then had no view after 10 s.
 
-**Cost.** A worker whose requests cause long builds can now delay the other readers of the same networks. A large view with one reader has two shares.
+**Test.** `TestFirstBuildOfASharedViewStarvesNoWorker`, `TestWorkersPayForRepeatedFirstBuilds`.
+
+**Cost.** None. Builds are charged by elapsed time, so views still become older on a manager that lacks CPU time.
+
+**Not shown.** The benchmark does not confirm the fix. At a load average of over 100 on 32 processors, the oldest view after each of three phases of 10 s was 7, 10 and 8 s old with it, and 6, 9 and 8 s without it.
+The builds then exceed the budget anyway. It has not been run on an idle machine.

@@ -1,7 +1,6 @@
 package dispatcher
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -25,9 +24,6 @@ const (
 	// maxSwarmViews and maxSwarmViewBuilders bound that cache. Views of the same networks share their unchanged parts.
 	maxSwarmViews        = 512
 	maxSwarmViewBuilders = 256
-	// maxWorkerBuildCharge is the most of one build that the worker which requests it pays. A longer build, such as the first of a
-	// large view, serves all readers of its networks, and one worker's share would need half a minute to pay for it.
-	maxWorkerBuildCharge = 5 * time.Millisecond
 )
 
 // However many tasks read views, they get a tenth of a processor and 4 MiB/s of each manager. Beyond that, views become older.
@@ -69,34 +65,36 @@ func (v *swarmViews) findView(networks []string, height uint64) *query.SwarmView
 	return v.views.getValue(swarmViewKey{strings.Join(networks, " "), height})
 }
 
-// runBuild calls build once the worker and the view of networks are within their shares, and charges them the time that it returns.
-func (v *swarmViews) runBuild(ctx context.Context, workerKey certificate.PublicKey, networks []string, build func() time.Duration) error {
-	viewKey := strings.Join(networks, " ")
-	if err := v.buildTime.ChargeAndWait(ctx, viewKey, 0); err != nil {
-		return err
-	}
+// runBuild calls build once the worker is within its share, and charges the time that it returns. The first build for networks
+// serves all of their readers, and one worker's share can need half a minute to pay for it. So the view has a share of its own,
+// for which nobody waits. If that is still paying for an earlier first build, as after an eviction from the cache, the worker pays.
+func (v *swarmViews) runBuild(ctx context.Context, workerKey certificate.PublicKey, networks []string, build func() (_ time.Duration, isFirst bool)) error {
 	return v.buildTime.Run(ctx, workerKey, func() float64 {
-		duration := build()
-		if duration > maxWorkerBuildCharge {
-			v.buildTime.Charge(viewKey, float64(duration-maxWorkerBuildCharge), time.Now())
+		duration, isFirst := build()
+		if viewKey := strings.Join(networks, " "); isFirst && v.buildTime.GetDelay(viewKey, time.Now()) == 0 {
+			v.buildTime.Charge(viewKey, float64(duration), time.Now())
+			return 0
 		}
-		return float64(min(duration, maxWorkerBuildCharge))
+		return float64(duration)
 	})
 }
 
 // buildView returns the view in source, the state at height, and the time that it took without the wait for other builds.
-func (v *swarmViews) buildView(networks []string, height uint64, source *state.State) (*query.SwarmView, time.Duration) {
+// isFirst is set if no earlier build for networks was left to continue from.
+func (v *swarmViews) buildView(networks []string, height uint64, source *state.State) (view *query.SwarmView, _ time.Duration, isFirst bool) {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
 	key, startedAt := swarmViewKey{strings.Join(networks, " "), height}, time.Now()
-	view := v.views.getValue(key)
-	if view == nil {
-		builder := cmp.Or(v.builders.getValue(key.networks), query.NewSwarmViewBuilder(networks))
+	if view = v.views.getValue(key); view == nil {
+		builder := v.builders.getValue(key.networks)
+		if isFirst = builder == nil; isFirst {
+			builder = query.NewSwarmViewBuilder(networks)
+		}
 		view = builder.BuildView(source.Fleet())
 		v.builders.setValue(key.networks, builder)
 		v.views.setValue(key, view)
 	}
-	return view, time.Since(startedAt)
+	return view, time.Since(startedAt), isFirst
 }
 
 // startSwarmViewRequest does not block. A request above the stream's limit gets no response.
@@ -172,14 +170,14 @@ func (d *Dispatcher) getSwarmView(
 			return nil, 0, sourceErr
 		}
 	}
-	err := d.swarmViews.runBuild(ctx, worker.stream.PeerKey(), networks, func() (duration time.Duration) {
+	err := d.swarmViews.runBuild(ctx, worker.stream.PeerKey(), networks, func() (duration time.Duration, isFirst bool) {
 		if !request.IsPinned {
 			// The other managers retain only recent states, so the height is chosen after the wait.
 			latest = d.config.States.GetLatest()
 			source, height = latest.State, latest.Checkpoint.Height
 		}
-		view, duration = d.swarmViews.buildView(networks, height, source)
-		return duration
+		view, duration, isFirst = d.swarmViews.buildView(networks, height, source)
+		return duration, isFirst
 	})
 	return view, height, err
 }
