@@ -2,7 +2,6 @@ package dockertest
 
 import (
 	"archive/tar"
-	"bytes"
 	"cmp"
 	"compress/gzip"
 	"fmt"
@@ -45,16 +44,19 @@ var BuildProgram = sync.OnceValues(func() ([]byte, error) {
 	return BuildExecutable("github.com/quorate/quorate/internal/verify/dockertest/program")
 })
 
-// BuildImage returns an image for this machine's architecture, with one layer that holds files.
+// BuildImage returns an image for this machine's architecture, with one layer that holds files. They must not change afterwards,
+// because each read of the layer archives them again. A buffer for the archive would pause the process (see Registry.storeLayers).
 func BuildImage(files fs.FS, config v1.Config) (v1.Image, error) {
-	var archive bytes.Buffer
-	writer := tar.NewWriter(&archive)
-	if err := cmp.Or(writer.AddFS(files), writer.Close()); err != nil {
-		return nil, err
+	openArchive := func() (io.ReadCloser, error) {
+		reader, writer := io.Pipe()
+		go func() {
+			archive := tar.NewWriter(writer)
+			writer.CloseWithError(cmp.Or(archive.AddFS(files), archive.Close()))
+		}()
+		return reader, nil
 	}
 	// The library compresses the layer again at each read, which takes minutes for a large image under the race detector.
-	layer, layerErr := tarball.LayerFromOpener(func() (io.ReadCloser, error) { return io.NopCloser(bytes.NewReader(archive.Bytes())), nil },
-		tarball.WithCompressionLevel(gzip.NoCompression))
+	layer, layerErr := tarball.LayerFromOpener(openArchive, tarball.WithCompressionLevel(gzip.NoCompression))
 	image, configErr := mutate.ConfigFile(empty.Image, &v1.ConfigFile{
 		OS: "linux", Architecture: runtime.GOARCH, Config: config, RootFS: v1.RootFS{Type: "layers"},
 	})

@@ -1,6 +1,7 @@
 package dockertest
 
 import (
+	"context"
 	"encoding/pem"
 	"errors"
 	"fmt"
@@ -9,6 +10,7 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"os"
 	"sync/atomic"
 	"testing"
 
@@ -17,11 +19,12 @@ import (
 	"github.com/google/go-containerregistry/pkg/registry"
 	v1 "github.com/google/go-containerregistry/pkg/v1"
 	"github.com/google/go-containerregistry/pkg/v1/remote"
+	"github.com/samber/lo"
 
 	"github.com/quorate/quorate/internal/worker/network/namespace"
 )
 
-// Registry is an image registry in memory, on loopback, where engines and clients accept plain HTTP. It needs no engine
+// Registry is an image registry on loopback, where engines and clients accept plain HTTP. It needs no engine
 // and no isolation.
 type Registry struct {
 	// Address is the host and port with which the names of its images start.
@@ -34,6 +37,9 @@ type Registry struct {
 	BeforeRequest atomic.Pointer[func(*http.Request)]
 
 	server *httptest.Server
+	// blobs keeps its files in directory.
+	blobs     registry.BlobHandler
+	directory string
 }
 
 // StartRegistry returns an empty registry that lasts until the end of the test.
@@ -54,7 +60,9 @@ func StartTLSRegistry(t testing.TB) (*Registry, []byte) {
 func NewRegistry() *Registry { return newRegistry(httptest.NewServer) }
 
 func newRegistry(startServer func(http.Handler) *httptest.Server) *Registry {
-	r, handler := &Registry{}, registry.New(registry.Logger(log.New(io.Discard, "", 0)))
+	directory := lo.Must(os.MkdirTemp("", "registry"))
+	r := &Registry{blobs: registry.NewDiskBlobHandler(directory), directory: directory}
+	handler := registry.New(registry.Logger(log.New(io.Discard, "", 0)), registry.WithBlobHandler(r.blobs))
 	r.server = startServer(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
 		if hook := r.BeforeRequest.Load(); hook != nil {
 			(*hook)(request)
@@ -113,6 +121,7 @@ func RunInNetworkNamespace(path string, run func() error) error {
 func (r *Registry) Close() {
 	_ = r.server.Config.Close()
 	r.server.Close()
+	_ = os.RemoveAll(r.directory)
 }
 
 // Manifest is an image or an index.
@@ -125,7 +134,7 @@ type Manifest interface {
 func (r *Registry) PushImage(nameAndTag string, image Manifest) (string, error) {
 	tag, tagErr := name.NewTag(r.Address + "/" + nameAndTag)
 	digest, digestErr := image.Digest()
-	if err := errors.Join(tagErr, digestErr); err != nil {
+	if err := errors.Join(tagErr, digestErr, r.storeLayers(image)); err != nil {
 		return "", err
 	}
 	credentials := authn.Anonymous
@@ -133,4 +142,32 @@ func (r *Registry) PushImage(nameAndTag string, image Manifest) (string, error) 
 		credentials = required
 	}
 	return tag.String() + "@" + digest.String(), remote.Push(tag, image, remote.WithAuth(credentials), remote.WithTransport(r.server.Client().Transport))
+}
+
+// storeLayers writes the layers of an image to their files, so that the push uploads none. The library collects an upload in one
+// growing buffer. Under the race detector, the garbage collector then stops all tests of the process for seconds, because it must
+// wait for each copy of that buffer (TEST-28).
+func (r *Registry) storeLayers(manifest Manifest) error {
+	image, isImage := manifest.(v1.Image)
+	if !isImage {
+		return nil
+	}
+	layers, err := image.Layers()
+	for _, layer := range layers {
+		err = errors.Join(err, r.storeLayer(layer))
+	}
+	return err
+}
+
+func (r *Registry) storeLayer(layer v1.Layer) error {
+	digest, err := layer.Digest()
+	if err != nil {
+		return err
+	}
+	content, err := layer.Compressed()
+	if err != nil {
+		return err
+	}
+	defer content.Close()
+	return r.blobs.(registry.BlobPutHandler).Put(context.Background(), "", digest, content)
 }

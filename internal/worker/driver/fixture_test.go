@@ -41,6 +41,7 @@ func TestMain(m *testing.M) {
 	os.Exit(dockertest.RunIsolated(func() int {
 		exitCode := m.Run()
 		if shared.engine != nil {
+			shared.registry.Close()
 			return lo.Must(exitCode, shared.engine.Close())
 		}
 		return exitCode
