@@ -12,3 +12,8 @@ garbage every 300 ms, a timer was 0.7, 1.7 and 4.3 s late in three pushes, and 2
 **Fix.** `BuildImage` streams its archive, the registry keeps its blobs in files, and `PushImage` writes the layers there instead of uploading them. Pulls are unchanged.
 
 **Test.** `TestPushOfAnImageBuffersNoLayer`.
+
+**Effect.** The largest process of the package fell from 7.0 to 1.7 GiB of memory, and its longest pause from 2.7 to 1.8 s, in one run each at a load average of 250 to 300.
+
+**What remains.** In that later run, one test still lost its quorum without a long pause. Its managers share their process's CPU time with seven other
+clusters under the race detector, so these tests need the idle machine that stage 3 assumes.
