@@ -222,7 +222,7 @@ type Command struct {
 	// From feature level 4.
 	Preconditions *Preconditions `protobuf:"bytes,9,opt,name=preconditions,proto3" json:"preconditions,omitempty"`
 	// When the command was signed, by the managers' clocks. A schedule that the command begins has no earlier instant, even if
-	// cluster time lags after an outage. If it is 0, deadline_at_ms has that role. From feature level 5.
+	// cluster time lags after an outage. From feature level 5.
 	SignedAtMs    int64 `protobuf:"varint,10,opt,name=signed_at_ms,json=signedAtMs,proto3" json:"signed_at_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

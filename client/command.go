@@ -65,7 +65,7 @@ func newExecutedOutcome(id certificate.Hash, result *api.Result, receipt *api.Re
 // Pending is a submitted command.
 type Pending struct {
 	client *Client
-	// content has only the operations and the preconditions.
+	// content has only the operations, the preconditions, and timeOfSigning if the command states its time.
 	content     *api.Command
 	submittedAt time.Time
 	// done is closed after outcome has its final value.
@@ -93,6 +93,9 @@ func (c *Client) Submit(operations ...*api.Operation) *Pending { return c.Submit
 // feature level 4.
 func (c *Client) SubmitIf(preconditions *api.Preconditions, operations ...*api.Operation) *Pending {
 	content := &api.Command{Operations: operations, Preconditions: preconditions}
+	if slices.ContainsFunc(operations, hasSchedule) {
+		content.SignedAtMs = timeOfSigning
+	}
 	return c.queueCommand(content, checkContent(content))
 }
 

@@ -289,6 +289,9 @@ func setResult(request *api.ClientRequest, response *api.ClientResponse, result 
 	}
 }
 
+// fakeScheduledJob is the only service that a client may read by its name.
+const fakeScheduledJob = "backup"
+
 func (f *fakeCluster) evaluateQuery(encoded []byte, height uint64) *api.QueryResult {
 	query, result := &api.Query{}, &api.QueryResult{Code: api.ResultCode_RESULT_CODE_APPLIED}
 	if err := query.UnmarshalVT(encoded); err != nil {
@@ -311,6 +314,12 @@ func (f *fakeCluster) evaluateQuery(encoded []byte, height uint64) *api.QueryRes
 		if result.Services = services[:min(count, len(services))]; len(services) > count {
 			result.NextPageToken = make([]byte, len(query.PageToken)+count)
 		}
+	case api.QueryKind_QUERY_KIND_SERVICE:
+		if query.Service == fakeScheduledJob {
+			result.Services = []*api.ServiceInfo{{Spec: &api.ServiceSpec{Name: query.Service, Schedule: &api.JobSchedule{}}}}
+			break
+		}
+		fallthrough
 	default:
 		result.Code = api.ResultCode_RESULT_CODE_PERMISSION_DENIED
 	}

@@ -39,6 +39,9 @@ func (c *Client) RestartTask(ctx context.Context, service string, taskID uint64)
 	return c.Execute(ctx, &api.Operation{Kind: &api.Operation_RestartTask{RestartTask: &api.RestartTask{Service: service, TaskId: taskID}}})
 }
 
+// timeOfSigning is the SignedAtMs of a queued command until it is signed.
+const timeOfSigning = -1
+
 // hasSchedule reports whether operation states or resumes a schedule. Such an operation needs feature level 5, so its command can
 // have signed_at_ms, which earlier levels reject.
 func hasSchedule(operation *api.Operation) bool {

@@ -17,3 +17,15 @@ func TestOnlyACommandWithAScheduleStatesItsTime(t *testing.T) {
 		})
 	})
 }
+
+func TestRollbackOfAScheduledJobStatesItsTime(t *testing.T) {
+	runFakeCluster(t, func(t *testing.T, f *fakeCluster) {
+		c := f.dial()
+		expectStatus(t, c.RollbackService(t.Context(), "web", 0), StatusApplied)
+		expectStatus(t, c.RollbackService(t.Context(), fakeScheduledJob, 0), StatusApplied)
+		f.update(func() {
+			assert.Zero(t, f.executed[0].SignedAtMs)
+			assert.Equal(t, f.executed[1].DeadlineAtMs-DefaultCommandLifetime.Milliseconds(), f.executed[1].SignedAtMs)
+		})
+	})
+}

@@ -4,7 +4,6 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/samber/lo"
@@ -202,7 +201,7 @@ func (c *Client) sequenceCommand(pending *Pending, clockMs int64, now time.Time)
 		DeadlineAtMs:         min(clockMs+c.commandLifetime.Milliseconds(), o.sessionExpiresAtMs),
 		Operations:           pending.content.Operations,
 		Preconditions:        pending.content.Preconditions,
-		SignedAtMs:           lo.Ternary(slices.ContainsFunc(pending.content.Operations, hasSchedule), clockMs, 0),
+		SignedAtMs:           lo.Ternary(pending.content.SignedAtMs == timeOfSigning, clockMs, 0),
 	})
 	pending.id, pending.size, pending.epoch = certificate.HashCommand(encoded), len(encoded), c.epoch.trust.Current().Epoch()
 	o.inFlight[pending.id] = pending

@@ -66,13 +66,12 @@ func TestScheduleHasNoInstantBeforeTheCommandThatBeginsIt(t *testing.T) {
 	for name, test := range map[string]struct {
 		before           []*api.Operation
 		operation        *api.Operation
-		hasOnlyDeadline  bool
 		expectedRunCount int
 	}{
 		"create":                       {operation: job},
 		"resume":                       {before: []*api.Operation{job, buildSuspendJob("backup")}, operation: buildResumeJob("backup")},
 		"another calendar":             {before: []*api.Operation{rareJob}, operation: job},
-		"rollback":                     {before: []*api.Operation{job, rareJob}, operation: rollback, hasOnlyDeadline: true},
+		"rollback":                     {before: []*api.Operation{job, rareJob}, operation: rollback},
 		"the same calendar catches up": {before: []*api.Operation{job}, operation: buildScheduledJob("backup", intervalMs, "key"), expectedRunCount: 1},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -85,9 +84,7 @@ func TestScheduleHasNoInstantBeforeTheCommandThatBeginsIt(t *testing.T) {
 			}
 			c.clockMs += outageMs
 			operator := c.openSession("root")
-			if operator.deadlineAtMs = c.clockMs + 60_000; !test.hasOnlyDeadline {
-				operator.signedAtMs = c.clockMs
-			}
+			operator.signedAtMs = c.clockMs
 			// The first block after the outage has no reports.
 			require.Equal(t, codeApplied, c.executeBlock(nil, operator.buildCommand(test.operation)).Results[0].Code)
 			c.executeBlock(c.buildReports(nil, 0, 1, 2))

@@ -81,7 +81,7 @@ func (c *revisionController) beginSchedule(s *store.Service, schedule *api.JobSc
 	job.Cause, job.Status.NextRunAtMs = cause, c.findFirstInstant(schedule)
 }
 
-// SetCommandTime states a time that is not before the signing of the command whose operations follow.
+// SetCommandTime states when the command whose operations follow was signed, or 0 if it does not say.
 func (o *Orchestrator) SetCommandTime(timeMs int64) { o.work.commandTimeMs = timeMs }
 
 // findFirstInstant returns the first instant of schedule after the executing command. Cluster time alone is no lower bound:

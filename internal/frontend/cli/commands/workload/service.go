@@ -88,7 +88,7 @@ func newServiceRollbackCommand(a *app.App) *cobra.Command {
 }
 
 func rollBackService(ctx context.Context, conn *app.Connection, wait *progress.Options, name string, revision uint64) error {
-	outcome, err := conn.Execute(ctx, &api.Operation{Kind: &api.Operation_RollbackService{RollbackService: &api.RollbackService{Name: name, Revision: revision}}})
+	outcome, err := conn.Submit(ctx, func(ctx context.Context) client.Outcome { return conn.Client.RollbackService(ctx, name, revision) })
 	if err != nil {
 		return err
 	}
