@@ -10,3 +10,6 @@ that does not use the value, and so the whole table. All tests had run on Linux 
 **Fix.** The rule has no such test. A packet that the router has tagged always has a number, and `write_announcement` drops the copy of any other. No other rule used a map in that way.
 
 **Test.** `TestNoRuleUsesAMapAsASet` reads the rules. No test in the repository loads them on an earlier kernel, so a different incompatibility would again pass CI.
+
+**Runs in guests.** With the fix, TCP and UDP pass in both directions between Linux 6.1 and 7.3. On Linux 5.10, the documented minimum, the table loads and an ingress port leads to another worker's task.
+No task ran there, because that guest's engine could start no container, even without the agent.
