@@ -75,3 +75,23 @@ frame is damage only if a later frame says that it had been synced. Three detail
 `vfs.File.Write` may modify its argument, and the in-memory file system does so under `-race`. The snapshot writer passed
 large slices through `bufio`, which forwards them uncopied, and hashed them afterwards. The power-loss test failed only
 under `-race`. The writer now copies all input through its buffer.
+
+## Removing Pebble from the programs
+
+After the choice of plain segments, Pebble was imported only for its package `vfs`, which linked an error library and
+Sentry's client into `quorate` and `client/export`. `internal/storage/vfs` now has the methods that the storage layer calls.
+The crash tests and the simulator still use Pebble's `MemFS` and `errorfs`, through `internal/verify/faultfs`: a file system of our
+own would share the assumptions of the code under test. `TestOnlyTheTestFileSystemLinksPebble` keeps it out of the programs.
+
+| linux/amd64 | before | after |
+| --- | ---: | ---: |
+| `quorate`, bytes | 74,649,540 | 71,796,412 |
+| `quorate` after `strip`, bytes | 52,223,808 | 50,252,832 |
+| Other modules in `quorate` (`go version -m`) | 80 | 69 |
+| Packages in `quorate` (`go list -deps`) | 695 | 630 |
+| Packages in `client/export` | 319 | 170 |
+
+`strace` of `quorate dev` on ext4, from its creation through three deploys, showed the same calls with the same flags on each
+file, with one exception. Pebble called `fstatfs` and an empty `sync_file_range` at every open, to decide how to start writeback. Now only the
+writeback of a snapshot calls `fstatfs`. For a snapshot of 10 MiB, both versions start writeback for the same nine ranges on ext4,
+and call `fdatasync` five times on tmpfs.

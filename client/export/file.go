@@ -9,14 +9,15 @@ import (
 	"io"
 	"iter"
 	"os"
+	"path/filepath"
 	"slices"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/gofrs/flock"
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/storage"
+	"github.com/quorate/quorate/internal/storage/vfs"
 	"github.com/quorate/quorate/internal/wire/apijson"
 )
 
@@ -94,7 +95,7 @@ func (f *File) writeHeader(streams []api.EventStream) error {
 	if err := errors.Join(apijson.Write(f.file, &api.ExportRecord{Header: header}, false), f.file.Sync()); err != nil {
 		return err
 	}
-	return storage.SyncDirectory(vfs.Default, vfs.Default.PathDir(f.file.Name()))
+	return storage.SyncDirectory(vfs.Default, filepath.Dir(f.file.Name()))
 }
 
 // findLast returns the offset of the last occurrence of text that ends at or before end, or -1.

@@ -7,13 +7,12 @@ import (
 	"os"
 	"path/filepath"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/replica"
 	"github.com/quorate/quorate/internal/state"
 	"github.com/quorate/quorate/internal/storage"
 	"github.com/quorate/quorate/internal/storage/keystore"
+	"github.com/quorate/quorate/internal/storage/vfs"
 )
 
 // restoredSnapshotName is the file that holds the first state of a restored cluster. It belongs to the genesis,

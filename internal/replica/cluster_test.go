@@ -12,7 +12,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/require"
 	"go.uber.org/goleak"
@@ -22,6 +21,7 @@ import (
 	"github.com/quorate/quorate/internal/async/wait"
 	"github.com/quorate/quorate/internal/replica/node"
 	"github.com/quorate/quorate/internal/storage/keystore"
+	"github.com/quorate/quorate/internal/storage/vfs"
 	"github.com/quorate/quorate/internal/verify/consensustest/ledger"
 	"github.com/quorate/quorate/internal/wire/transport"
 )

@@ -9,15 +9,15 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/internal/consensus"
 	"github.com/quorate/quorate/internal/replica/node"
+	"github.com/quorate/quorate/internal/storage/vfs"
 	"github.com/quorate/quorate/internal/verify/consensustest/ledger"
+	"github.com/quorate/quorate/internal/verify/faultfs"
 )
 
 func TestBlocksAndVotesPassGossipThatIsSlowToHandle(t *testing.T) {
@@ -141,12 +141,12 @@ func TestFullDiskStopsVotingUntilItHasRoom(t *testing.T) {
 	var isFull atomic.Bool
 	cluster := newTestCluster(t)
 	failing := cluster.managers[0]
-	failing.fs = errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(op errorfs.Op) error {
-		if isFull.Load() && op.Kind == errorfs.OpFileSyncData {
+	failing.fs = faultfs.InjectErrors(vfs.Default, func(op faultfs.Operation) error {
+		if isFull.Load() && op == faultfs.SyncData {
 			return unix.ENOSPC
 		}
 		return nil
-	}))
+	})
 	cluster.startManagers(0, 1, 2, 3)
 	cluster.waitUntilReady(0, 1, 2, 3)
 	isFull.Store(true)

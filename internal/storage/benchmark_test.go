@@ -10,10 +10,11 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sys/unix"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/quorate/quorate/internal/storage/vfs"
 )
 
 // newRecordSource returns incompressible records with log-normal sizes of median 2 KiB and at most 4 MiB.

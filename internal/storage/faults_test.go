@@ -9,27 +9,27 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
-
 	"github.com/stretchr/testify/require"
+
+	"github.com/quorate/quorate/internal/storage/vfs"
+	"github.com/quorate/quorate/internal/verify/faultfs"
 )
 
 // cutPowerAtEveryWrite runs workload, and before each of its writes, and at its end, passes check several images
 // of the disk after a power loss: with none, some and all of the unsynced pages and directory entries.
-func cutPowerAtEveryWrite(memory *vfs.MemFS, workload func(vfs.FS), check func(*vfs.MemFS)) {
+func cutPowerAtEveryWrite(memory *faultfs.MemFS, workload func(vfs.FS), check func(*faultfs.MemFS)) {
 	random := rand.New(rand.NewPCG(1, 2))
 	cutPower := func() {
 		for _, percent := range []int{0, 30, 50, 80, 100} {
-			check(memory.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: percent, RNG: random}))
+			check(memory.CrashClone(faultfs.CrashOptions{UnsyncedDataPercent: percent, RNG: random}))
 		}
 	}
-	workload(errorfs.Wrap(memory, errorfs.InjectorFunc(func(op errorfs.Op) error {
-		if op.Kind.ReadOrWrite() == errorfs.OpIsWrite {
+	workload(faultfs.InjectErrors(memory, func(op faultfs.Operation) error {
+		if op.IsWrite() {
 			cutPower()
 		}
 		return nil
-	})))
+	}))
 	cutPower()
 }
 
@@ -63,7 +63,7 @@ func TestLogKeepsSyncedRecordsAcrossPowerLossAtEveryWrite(t *testing.T) {
 				syncedCount = len(appended)
 			}
 		}
-		cutPowerAtEveryWrite(vfs.NewCrashableMem(), workload, func(fs *vfs.MemFS) {
+		cutPowerAtEveryWrite(faultfs.NewCrashableMem(), workload, func(fs *faultfs.MemFS) {
 			log, records, err := openRecords(fs)
 			if errors.Is(err, ErrEmpty) && syncedCount == 0 {
 				return
@@ -79,12 +79,12 @@ func TestLogKeepsSyncedRecordsAcrossPowerLossAtEveryWrite(t *testing.T) {
 	}
 }
 
-func expectAppendSurvives(t *testing.T, fs *vfs.MemFS, log *Log, records [][]byte) {
+func expectAppendSurvives(t *testing.T, fs *faultfs.MemFS, log *Log, records [][]byte) {
 	t.Helper()
 	record := newRecord(1<<20, 100)
 	_, err := log.Append(record)
 	require.NoError(t, errors.Join(err, log.Sync()))
-	_, recovered, err := openRecords(fs.CrashClone(vfs.CrashCloneCfg{}))
+	_, recovered, err := openRecords(fs.CrashClone(faultfs.CrashOptions{}))
 	require.NoError(t, err)
 	expectRecords(t, recovered, append(slices.Clip(records), record))
 }
@@ -98,7 +98,7 @@ func TestPowerLossDuringRecoveryKeepsTheSyncedPrefix(t *testing.T) {
 	cutPowerAtEveryWrite(fs, func(fs vfs.FS) {
 		_, _, err := openRecords(fs)
 		require.NoError(t, err)
-	}, func(fs *vfs.MemFS) {
+	}, func(fs *faultfs.MemFS) {
 		log, recovered, err := openRecords(fs)
 		require.NoError(t, err)
 		expectRecords(t, recovered, records[:3])
@@ -108,15 +108,15 @@ func TestPowerLossDuringRecoveryKeepsTheSyncedPrefix(t *testing.T) {
 
 func TestLogFailsPermanentlyAfterAnyFailedWrite(t *testing.T) {
 	for failingIndex := 0; ; failingIndex++ {
-		memory, remaining := vfs.NewCrashableMem(), -1
-		log, err := CreateLog(errorfs.Wrap(memory, errorfs.InjectorFunc(func(op errorfs.Op) error {
-			if op.Kind.ReadOrWrite() == errorfs.OpIsWrite && op.Kind != errorfs.OpFileClose {
+		memory, remaining := faultfs.NewCrashableMem(), -1
+		log, err := CreateLog(faultfs.InjectErrors(memory, func(op faultfs.Operation) error {
+			if op.IsWrite() && op != faultfs.Close {
 				if remaining--; remaining == -1 {
-					return errorfs.ErrInjected
+					return faultfs.ErrInjected
 				}
 			}
 			return nil
-		})), logDirectory)
+		}), logDirectory)
 		require.NoError(t, err)
 		remaining = failingIndex
 		appendRecord := func() error {
@@ -132,7 +132,7 @@ func TestLogFailsPermanentlyAfterAnyFailedWrite(t *testing.T) {
 			return
 		}
 		for index, operation := range operations {
-			if err := operation(); !errors.Is(err, errorfs.ErrInjected) {
+			if err := operation(); !errors.Is(err, faultfs.ErrInjected) {
 				t.Fatalf("operation %d after failed write %d returned %v, expected the first error", index, failingIndex, err)
 			}
 		}
@@ -141,7 +141,7 @@ func TestLogFailsPermanentlyAfterAnyFailedWrite(t *testing.T) {
 
 func TestMarkIsOldOrNewAfterPowerLossAtEveryWrite(t *testing.T) {
 	var durable, pending []byte
-	cutPowerAtEveryWrite(vfs.NewCrashableMem(), func(fs vfs.FS) {
+	cutPowerAtEveryWrite(faultfs.NewCrashableMem(), func(fs vfs.FS) {
 		for round := range 4 {
 			mark, err := OpenMark(fs, "mark")
 			require.NoError(t, err)
@@ -152,7 +152,7 @@ func TestMarkIsOldOrNewAfterPowerLossAtEveryWrite(t *testing.T) {
 			}
 			require.NoError(t, mark.Close())
 		}
-	}, func(fs *vfs.MemFS) {
+	}, func(fs *faultfs.MemFS) {
 		value := loadMark(t, fs)
 		if !bytes.Equal(value, durable) && !bytes.Equal(value, pending) {
 			t.Fatalf("mark is %x, expected %x or %x", value, durable, pending)
@@ -161,22 +161,22 @@ func TestMarkIsOldOrNewAfterPowerLossAtEveryWrite(t *testing.T) {
 }
 
 func TestMarkReadAfterAProcessCrashIsDurable(t *testing.T) {
-	memory, toggle := vfs.NewCrashableMem(), &errorfs.Toggle{Injector: errorfs.InjectorFunc(func(op errorfs.Op) error {
-		if op.Kind == errorfs.OpFileSyncData || op.Kind == errorfs.OpFileSync {
-			return errorfs.ErrInjected
+	memory, failsSyncs := faultfs.NewCrashableMem(), false
+	mark, err := OpenMark(faultfs.InjectErrors(memory, func(op faultfs.Operation) error {
+		if failsSyncs && (op == faultfs.SyncData || op == faultfs.Sync) {
+			return faultfs.ErrInjected
 		}
 		return nil
-	})}
-	mark, err := OpenMark(errorfs.Wrap(memory, toggle), "mark")
+	}), "mark")
 	require.NoError(t, err)
-	toggle.On()
+	failsSyncs = true
 	firstErr := mark.Store([]byte("unsynced"))
-	toggle.Off()
+	failsSyncs = false
 	if secondErr := mark.Store([]byte("refused")); firstErr == nil || secondErr == nil || len(mark.Load()) != 0 {
 		t.Fatalf("Store returned %v and then %v with value %q, expected two errors and no value", firstErr, secondErr, mark.Load())
 	}
 	observed := loadMark(t, memory)
-	if value := loadMark(t, memory.CrashClone(vfs.CrashCloneCfg{})); !bytes.Equal(value, observed) {
+	if value := loadMark(t, memory.CrashClone(faultfs.CrashOptions{})); !bytes.Equal(value, observed) {
 		t.Errorf("mark is %q after power loss, expected %q", value, observed)
 	}
 }
@@ -189,7 +189,7 @@ func TestFilesAreOldOrNewAfterPowerLossAtEveryWrite(t *testing.T) {
 	}{"plain": {WriteFile, ReadFile}, "snapshot": {writeSnapshot, readSnapshot}} {
 		t.Run(name, func(t *testing.T) {
 			var durable, pending []byte
-			cutPowerAtEveryWrite(vfs.NewCrashableMem(), func(fs vfs.FS) {
+			cutPowerAtEveryWrite(faultfs.NewCrashableMem(), func(fs vfs.FS) {
 				require.NoError(t, CreateDirectory(fs, "parent/child"))
 				for index, size := range []int{100, 100_000, 9000} {
 					pending = newRecord(index, size)
@@ -199,7 +199,7 @@ func TestFilesAreOldOrNewAfterPowerLossAtEveryWrite(t *testing.T) {
 				pending = nil
 				require.NoError(t, RemoveFile(fs, path))
 				durable = nil
-			}, func(fs *vfs.MemFS) {
+			}, func(fs *faultfs.MemFS) {
 				content, err := format.read(fs, path)
 				if err != nil && !errors.Is(err, os.ErrNotExist) {
 					t.Fatal(err)
@@ -221,7 +221,7 @@ func editFile(t testing.TB, fs vfs.FS, path string, edit func(content []byte) []
 }
 
 // forEachBitFlip passes check a copy of fs for each bit of the given byte range of the file at path.
-func forEachBitFlip(t *testing.T, fs *vfs.MemFS, path string, start, end int, check func(damaged *vfs.MemFS, description string)) {
+func forEachBitFlip(t *testing.T, fs *faultfs.MemFS, path string, start, end int, check func(damaged *faultfs.MemFS, description string)) {
 	t.Helper()
 	for bit := 8 * start; bit < 8*end; bit++ {
 		damaged := cloneFS(fs)
@@ -233,6 +233,6 @@ func forEachBitFlip(t *testing.T, fs *vfs.MemFS, path string, start, end int, ch
 	}
 }
 
-func cloneFS(fs *vfs.MemFS) *vfs.MemFS {
-	return fs.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: rand.New(rand.NewPCG(0, 0))})
+func cloneFS(fs *faultfs.MemFS) *faultfs.MemFS {
+	return fs.CrashClone(faultfs.CrashOptions{UnsyncedDataPercent: 100, RNG: rand.New(rand.NewPCG(0, 0))})
 }

@@ -11,9 +11,10 @@ import (
 	"hash/crc32"
 	"io"
 	"os"
+	"path/filepath"
 	"syscall"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/quorate/quorate/internal/storage/vfs"
 )
 
 // TemporarySuffix ends the name of a file that is still being written. A crash can leave one behind.
@@ -28,9 +29,11 @@ func computeChecksum(data []byte) uint32 { return crc32.Checksum(data, castagnol
 
 // CreateDirectory durably creates directory and its missing parents, with mode 0700.
 func CreateDirectory(fs vfs.FS, directory string) error {
-	directory = fs.PathJoin(directory) // PathDir of a path with a trailing slash is that directory itself.
+	if directory != "" {
+		directory = filepath.Clean(directory) // The Dir of a path with a trailing slash is that directory itself.
+	}
 	_, err := fs.Stat(directory)
-	parent := fs.PathDir(directory)
+	parent := filepath.Dir(directory)
 	if err == nil && parent != directory {
 		// An earlier process may have exited between creating directory and syncing parent. If this user cannot read
 		// parent, or its file system is read-only, someone else provided directory.
@@ -103,7 +106,7 @@ func RemoveFile(fs vfs.FS, path string) error {
 	if err := fs.Remove(path); err != nil && !errors.Is(err, os.ErrNotExist) {
 		return err
 	}
-	return SyncDirectory(fs, fs.PathDir(path))
+	return SyncDirectory(fs, filepath.Dir(path))
 }
 
 // MoveEntry durably renames the file or directory at oldPath.
@@ -111,10 +114,10 @@ func MoveEntry(fs vfs.FS, oldPath, newPath string) error {
 	if err := fs.Rename(oldPath, newPath); err != nil {
 		return err
 	}
-	if err := SyncDirectory(fs, fs.PathDir(newPath)); err != nil {
+	if err := SyncDirectory(fs, filepath.Dir(newPath)); err != nil {
 		return err
 	}
-	return SyncDirectory(fs, fs.PathDir(oldPath))
+	return SyncDirectory(fs, filepath.Dir(oldPath))
 }
 
 // pendingFile is a temporary file that commit renames to path.
@@ -126,33 +129,12 @@ type pendingFile struct {
 }
 
 func createPendingFile(fs vfs.FS, path string) (*pendingFile, error) {
-	file, err := createPrivateFile(fs, path+TemporarySuffix)
+	file, err := fs.Create(path + TemporarySuffix)
 	if err != nil {
 		return nil, err
 	}
 	return &pendingFile{fs: fs, path: path, file: file}, nil
 }
-
-// createPrivateFile replaces any file at path with an empty one. The Create of vfs.Default uses mode 0666, and a chmod
-// afterwards would not revoke a descriptor that another user had already opened.
-func createPrivateFile(fs vfs.FS, path string) (vfs.File, error) {
-	if vfs.Root(fs) != vfs.Default {
-		return fs.Create(path, vfs.WriteCategoryUnspecified)
-	}
-	if err := os.Remove(path); err != nil && !errors.Is(err, os.ErrNotExist) {
-		return nil, err
-	}
-	created, err := os.OpenFile(path, os.O_CREATE|os.O_EXCL, 0o600)
-	if err != nil {
-		return nil, err
-	}
-	if err := created.Close(); err != nil {
-		return nil, err
-	}
-	return fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
-}
-
-func isOnDisk(file vfs.File) bool { return file.Fd() != vfs.InvalidFd }
 
 func (p *pendingFile) commit() error {
 	if err := p.file.Sync(); err != nil {
@@ -165,7 +147,7 @@ func (p *pendingFile) commit() error {
 	if err := p.fs.Rename(p.path+TemporarySuffix, p.path); err != nil {
 		return err
 	}
-	return SyncDirectory(p.fs, p.fs.PathDir(p.path))
+	return SyncDirectory(p.fs, filepath.Dir(p.path))
 }
 
 // abort discards the temporary file. After commit it does nothing.

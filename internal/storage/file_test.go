@@ -11,9 +11,10 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/stretchr/testify/require"
+
+	"github.com/quorate/quorate/internal/storage/vfs"
+	"github.com/quorate/quorate/internal/verify/faultfs"
 )
 
 func loadMark(t *testing.T, fs vfs.FS) []byte {
@@ -46,7 +47,7 @@ func readSnapshot(fs vfs.FS, path string) ([]byte, error) {
 }
 
 func TestDamageToOneMarkSlotKeepsTheNewestValue(t *testing.T) {
-	fs := vfs.NewCrashableMem()
+	fs := faultfs.NewCrashableMem()
 	mark, err := OpenMark(fs, "mark")
 	require.NoError(t, err)
 	require.NoError(t, errors.Join(mark.Store([]byte("old")), mark.Store([]byte("new"))))
@@ -54,7 +55,7 @@ func TestDamageToOneMarkSlotKeepsTheNewestValue(t *testing.T) {
 		t.Error("Store accepted a value above MaxMarkBytes")
 	}
 	for _, offset := range []int{0, markSlotStride} {
-		forEachBitFlip(t, fs, "mark", offset, offset+markHeaderSize+3, func(damaged *vfs.MemFS, description string) {
+		forEachBitFlip(t, fs, "mark", offset, offset+markHeaderSize+3, func(damaged *faultfs.MemFS, description string) {
 			if value := loadMark(t, damaged); string(value) != "new" {
 				t.Fatalf("%s: value is %q, expected \"new\"", description, value)
 			}
@@ -67,10 +68,10 @@ func TestDamageToOneMarkSlotKeepsTheNewestValue(t *testing.T) {
 }
 
 func TestEveryBitFlipOrTruncationOfASnapshotIsDamage(t *testing.T) {
-	fs := vfs.NewCrashableMem()
+	fs := faultfs.NewCrashableMem()
 	require.NoError(t, writeSnapshot(fs, "snapshot", newRecord(1, 30)))
 	size := 30 + int(snapshotTrailerSize)
-	forEachBitFlip(t, fs, "snapshot", 0, size, func(damaged *vfs.MemFS, description string) {
+	forEachBitFlip(t, fs, "snapshot", 0, size, func(damaged *faultfs.MemFS, description string) {
 		if _, err := readSnapshot(damaged, "snapshot"); !errors.Is(err, ErrDamaged) {
 			t.Fatalf("%s: error is %v, expected ErrDamaged", description, err)
 		}

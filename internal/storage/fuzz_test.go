@@ -5,15 +5,15 @@ import (
 	"io"
 	"testing"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/samber/lo"
 	"github.com/stretchr/testify/require"
+
+	"github.com/quorate/quorate/internal/verify/faultfs"
 )
 
 func FuzzOpenMarkAndSnapshot(f *testing.F) {
 	const value = "stored value"
-	memory := vfs.NewMem()
+	memory := faultfs.NewMem()
 	mark, writer := lo.Must(OpenMark(memory, "mark")), lo.Must(CreateSnapshot(memory, "snapshot"))
 	lo.Must(writer.Write([]byte(value)))
 	require.NoError(f, errors.Join(mark.Store([]byte(value)), mark.Close(), writer.Commit()))
@@ -21,7 +21,7 @@ func FuzzOpenMarkAndSnapshot(f *testing.F) {
 	f.Add(lo.Must(ReadFile(memory, "mark")))
 	f.Add(lo.Must(ReadFile(memory, "snapshot")))
 	f.Fuzz(func(t *testing.T, content []byte) {
-		memory := vfs.NewMem()
+		memory := faultfs.NewMem()
 		require.NoError(t, WriteFile(memory, "file", content))
 		if snapshot, err := OpenSnapshot(memory, "file"); err == nil {
 			if actual := lo.Must(io.ReadAll(snapshot)); string(actual) != value {

@@ -8,8 +8,9 @@ import (
 	"io"
 	"math"
 	"os"
+	"path/filepath"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/quorate/quorate/internal/storage/vfs"
 )
 
 // Journal is a short sequence of records, each of which is durable when its write returns. It is not safe for
@@ -81,7 +82,7 @@ func lockJournal(fs vfs.FS, path string, initialize func(*Journal) error) (*Jour
 }
 
 func getMinJournalFileBytes(fs vfs.FS) int {
-	if vfs.Root(fs) != vfs.Default {
+	if !fs.IsOnDisk() {
 		return journalSlotCount*memoryJournalSlotBytes + segmentHeaderSize
 	}
 	return journalSlotCount*diskJournalSlotBytes + JournalGenerationBytes + diskPreallocationBytes
@@ -147,7 +148,7 @@ func (j *Journal) writeRecord(offset uint32, prefix, record []byte) error {
 	}
 	j.buffer = j.header.appendFrame(prefix, j.end, record)
 	file, frame, end := j.getCurrentFile(), j.buffer[len(prefix):], offset+uint32(len(j.buffer))
-	if int64(end)+frameHeaderSize > file.size && isOnDisk(file) {
+	if int64(end)+frameHeaderSize > file.size && file.IsOnDisk() {
 		j.buffer, file.size = append(j.buffer, preallocationZeros[:]...), int64(end)+diskPreallocationBytes
 	}
 	err, isCopied := j.writeSegment(file, j.buffer, offset), len(frame) <= j.slotBytes
@@ -196,7 +197,7 @@ func (j *Journal) readFiles(fs vfs.FS) (contents [2]journalContent, err error) {
 		if size := len(rawContents[index]); size < getMinJournalFileBytes(fs) {
 			return contents, fmt.Errorf("%w: %s has %d bytes, expected at least %d", ErrDamaged, path, size, getMinJournalFileBytes(fs))
 		}
-		file, err := fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+		file, err := fs.OpenReadWrite(path)
 		if err != nil {
 			return contents, err
 		}
@@ -255,7 +256,7 @@ func (j *Journal) recoverFiles(fs vfs.FS, replay func([]byte) error) error {
 	if err := j.writeSegment(file, j.header.appendFrame(unsynced, scan.syncedOffset, nil), scan.rewriteOffset); err != nil {
 		return err
 	}
-	if err := SyncDirectory(fs, fs.PathDir(j.path)); err != nil {
+	if err := SyncDirectory(fs, filepath.Dir(j.path)); err != nil {
 		return err
 	}
 	if err := j.syncThrough(scan.end); err != nil {

@@ -3,7 +3,7 @@ package storage
 import (
 	"bytes"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/quorate/quorate/internal/storage/vfs"
 )
 
 // A journal file is two slots and then a segment. After a power loss, a segment alone cannot tell damage to its last
@@ -12,7 +12,7 @@ import (
 const journalSlotCount = 2
 
 func getJournalSlotBytes(fs vfs.FS) int {
-	if vfs.Root(fs) != vfs.Default {
+	if !fs.IsOnDisk() {
 		return memoryJournalSlotBytes
 	}
 	return diskJournalSlotBytes

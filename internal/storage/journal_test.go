@@ -10,11 +10,11 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
-
 	"github.com/samber/lo"
 	"github.com/stretchr/testify/require"
+
+	"github.com/quorate/quorate/internal/storage/vfs"
+	"github.com/quorate/quorate/internal/verify/faultfs"
 )
 
 const journalPath = "journal"
@@ -28,15 +28,15 @@ func openJournalRecords(fs vfs.FS) (journal *Journal, records [][]byte, err erro
 }
 
 // createTwoGenerations returns a closed journal whose second file holds the last two of records.
-func createTwoGenerations(t testing.TB) (fs *vfs.MemFS, records [][]byte) {
-	fs, records = vfs.NewCrashableMem(), [][]byte{newRecord(0, 8), newRecord(1, 8), newRecord(2, 8), newRecord(3, 8)}
+func createTwoGenerations(t testing.TB) (fs *faultfs.MemFS, records [][]byte) {
+	fs, records = faultfs.NewCrashableMem(), [][]byte{newRecord(0, 8), newRecord(1, 8), newRecord(2, 8), newRecord(3, 8)}
 	journal := lo.Must(ResetJournal(fs, journalPath, records[0]))
 	require.NoError(t, errors.Join(journal.Append(records[1]), journal.Rotate(records[2]), journal.Append(records[3]), journal.Close()))
 	return fs, records
 }
 
 func TestJournalKeepsItsCurrentGenerationAcrossPowerLossAtEveryWrite(t *testing.T) {
-	random, memory := rand.New(rand.NewPCG(1, 0)), vfs.NewCrashableMem()
+	random, memory := rand.New(rand.NewPCG(1, 0)), faultfs.NewCrashableMem()
 	written, requiredStart, syncedCount := [][]byte{newRecord(0, 8)}, 0, 1
 	require.NoError(t, lo.Must(ResetJournal(memory, journalPath, written[0])).Close())
 	cutPowerAtEveryWrite(memory, func(fs vfs.FS) {
@@ -57,14 +57,14 @@ func TestJournalKeepsItsCurrentGenerationAcrossPowerLossAtEveryWrite(t *testing.
 				require.NoError(t, err)
 			}
 		}
-	}, func(fs *vfs.MemFS) {
+	}, func(fs *faultfs.MemFS) {
 		journal, records, err := openJournalRecords(fs)
 		require.NoError(t, err)
 		records = slices.DeleteFunc(records, func(record []byte) bool { return getRecordIndex(record) < requiredStart })
 		expectRecords(t, records, written[requiredStart:max(syncedCount, requiredStart+len(records))])
 		next := newRecord(1<<20, 100)
 		require.NoError(t, journal.Append(next))
-		_, recovered, err := openJournalRecords(fs.CrashClone(vfs.CrashCloneCfg{}))
+		_, recovered, err := openJournalRecords(fs.CrashClone(faultfs.CrashOptions{}))
 		require.NoError(t, err)
 		expectRecords(t, recovered[len(recovered)-len(records)-1:], append(records, next))
 	})
@@ -73,7 +73,7 @@ func TestJournalKeepsItsCurrentGenerationAcrossPowerLossAtEveryWrite(t *testing.
 func TestInterruptedResetNeverExposesAnOlderGeneration(t *testing.T) {
 	memory, old := createTwoGenerations(t)
 	record := newRecord(9, 8)
-	cutPowerAtEveryWrite(memory, func(fs vfs.FS) { lo.Must(ResetJournal(fs, journalPath, record)) }, func(fs *vfs.MemFS) {
+	cutPowerAtEveryWrite(memory, func(fs vfs.FS) { lo.Must(ResetJournal(fs, journalPath, record)) }, func(fs *faultfs.MemFS) {
 		switch _, records, err := openJournalRecords(fs); {
 		case errors.Is(err, ErrDamaged):
 		case len(records) == 1:
@@ -95,7 +95,7 @@ func expectCurrentGenerationOrDamage(t *testing.T, fs vfs.FS, current [][]byte) 
 func TestDamagedJournalNeverLosesARecordSilently(t *testing.T) {
 	fs, records := createTwoGenerations(t)
 	for _, path := range ListJournalFiles(journalPath) {
-		forEachBitFlip(t, fs, path, 0, len(lo.Must(ReadFile(fs, path))), func(damaged *vfs.MemFS, _ string) {
+		forEachBitFlip(t, fs, path, 0, len(lo.Must(ReadFile(fs, path))), func(damaged *faultfs.MemFS, _ string) {
 			expectCurrentGenerationOrDamage(t, damaged, records[2:])
 		})
 		zeroed, removed := cloneFS(fs), cloneFS(fs)
@@ -108,10 +108,10 @@ func TestDamagedJournalNeverLosesARecordSilently(t *testing.T) {
 
 func TestDamageAfterAPowerLossNeverLosesTheLastRecordSilently(t *testing.T) {
 	for _, size := range []int{100, 2 * memoryJournalSlotBytes} {
-		for name, finish := range map[string]func(*Journal, *vfs.MemFS, []byte) error{
-			"append": func(j *Journal, _ *vfs.MemFS, record []byte) error { return j.Append(record) },
-			"rotate": func(j *Journal, _ *vfs.MemFS, record []byte) error { return j.Rotate(record) },
-			"append and reopen": func(j *Journal, fs *vfs.MemFS, record []byte) error {
+		for name, finish := range map[string]func(*Journal, *faultfs.MemFS, []byte) error{
+			"append": func(j *Journal, _ *faultfs.MemFS, record []byte) error { return j.Append(record) },
+			"rotate": func(j *Journal, _ *faultfs.MemFS, record []byte) error { return j.Rotate(record) },
+			"append and reopen": func(j *Journal, fs *faultfs.MemFS, record []byte) error {
 				require.NoError(t, errors.Join(j.Append(record), j.Close()))
 				_, _, err := openJournalRecords(fs)
 				return err
@@ -125,7 +125,7 @@ func TestDamageAfterAPowerLossNeverLosesTheLastRecordSilently(t *testing.T) {
 				const sectorBytes = 512
 				for _, path := range ListJournalFiles(journalPath) {
 					for offset := 0; offset < len(lo.Must(ReadFile(fs, path))); offset += sectorBytes {
-						damaged := fs.CrashClone(vfs.CrashCloneCfg{})
+						damaged := fs.CrashClone(faultfs.CrashOptions{})
 						editFile(t, damaged, path, func(content []byte) []byte {
 							clear(content[min(offset, len(content)):min(offset+sectorBytes, len(content))])
 							return content
@@ -154,17 +154,17 @@ func TestRepairOfTheLastRecordIsDurable(t *testing.T) {
 }
 
 func TestJournalWriteCostsOneSyncOrTwoIfLargeAndChangesNoMetadata(t *testing.T) {
-	path, counts := filepath.Join(t.TempDir(), journalPath), map[errorfs.OpKind]int{}
-	journal := lo.Must(ResetJournal(errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(op errorfs.Op) error {
-		counts[op.Kind]++
+	path, counts := filepath.Join(t.TempDir(), journalPath), map[faultfs.Operation]int{}
+	journal := lo.Must(ResetJournal(faultfs.InjectErrors(vfs.Default, func(op faultfs.Operation) error {
+		counts[op]++
 		return nil
-	})), path, newRecord(0, 8)))
+	}), path, newRecord(0, 8)))
 	defer journal.Close()
 	clear(counts)
 	for range 3 {
 		require.NoError(t, errors.Join(journal.Append(newRecord(1, JournalGenerationBytes)), journal.Rotate(newRecord(2, 1000))))
 	}
-	if len(counts) != 2 || counts[errorfs.OpFileSyncData] != 9 {
+	if len(counts) != 2 || counts[faultfs.SyncData] != 9 {
 		t.Errorf("3 small and 3 large records took the operations %v, expected only writes and 9 fdatasyncs", counts)
 	}
 	for _, file := range ListJournalFiles(path) {
@@ -182,7 +182,7 @@ func FuzzOpenJournal(f *testing.F) {
 	paths := ListJournalFiles(journalPath)
 	f.Add(lo.Must(ReadFile(fs, paths[0])), lo.Must(ReadFile(fs, paths[1])))
 	f.Fuzz(func(t *testing.T, first, second []byte) {
-		fs := vfs.NewMem()
+		fs := faultfs.NewMem()
 		require.NoError(t, errors.Join(WriteFile(fs, paths[0], first), WriteFile(fs, paths[1], second)))
 		journal, records, err := openJournalRecords(fs)
 		if err != nil {

@@ -6,9 +6,10 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"path/filepath"
 	"sync"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/quorate/quorate/internal/storage/vfs"
 )
 
 // ErrRemoved reports a position in a segment that RemoveBefore has removed.
@@ -145,11 +146,11 @@ func (l *Log) runWrite(write func() error) error {
 }
 
 func (l *Log) getSegmentPath(number uint64) string {
-	return l.fs.PathJoin(l.directory, formatSegmentName(number))
+	return filepath.Join(l.directory, formatSegmentName(number))
 }
 
 func (l *Log) isSegmentFull() bool {
-	if isOnDisk(l.active.file) {
+	if l.active.file.IsOnDisk() {
 		return l.end >= diskSegmentBytes
 	}
 	return l.end >= memorySegmentBytes
@@ -164,7 +165,7 @@ func (l *Log) writeFrame(record []byte) error {
 // preallocateSpace writes zeros ahead of the records, so that most syncs change neither the file's size nor its
 // extents and need no file system journal commit. fallocate would not do: it leaves extents marked as unwritten.
 func (l *Log) preallocateSpace() error {
-	if l.end+frameHeaderSize <= l.fileSize || !isOnDisk(l.active.file) {
+	if l.end+frameHeaderSize <= l.fileSize || !l.active.file.IsOnDisk() {
 		return nil
 	}
 	l.fileSize = l.end + diskPreallocationBytes

@@ -10,8 +10,10 @@ import (
 	"sync"
 	"testing"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
+
+	"github.com/quorate/quorate/internal/storage/vfs"
+	"github.com/quorate/quorate/internal/verify/faultfs"
 )
 
 const logDirectory = "data/log"
@@ -42,9 +44,9 @@ func expectRecords(t *testing.T, actual, expected [][]byte) {
 
 // createSingleSegment appends records of sizes, syncs after each of the first syncedCount, and returns a disk image
 // that holds the unsynced ones too.
-func createSingleSegment(t *testing.T, syncedCount int, sizes []int) (fs *vfs.MemFS, records [][]byte, positions []Position) {
+func createSingleSegment(t *testing.T, syncedCount int, sizes []int) (fs *faultfs.MemFS, records [][]byte, positions []Position) {
 	t.Helper()
-	fs = vfs.NewCrashableMem()
+	fs = faultfs.NewCrashableMem()
 	log, err := CreateLog(fs, logDirectory)
 	require.NoError(t, err)
 	for index, size := range sizes {
@@ -60,9 +62,9 @@ func createSingleSegment(t *testing.T, syncedCount int, sizes []int) (fs *vfs.Me
 }
 
 // createThreeSegments returns a synced log with two records of 10 bytes in each segment.
-func createThreeSegments(t *testing.T) (fs *vfs.MemFS, segmentEnd int) {
+func createThreeSegments(t *testing.T) (fs *faultfs.MemFS, segmentEnd int) {
 	t.Helper()
-	fs = vfs.NewCrashableMem()
+	fs = faultfs.NewCrashableMem()
 	log, err := CreateLog(fs, logDirectory)
 	require.NoError(t, err)
 	for index := range 6 {
@@ -114,7 +116,7 @@ func TestEveryBitFlipInSyncedDataIsDamage(t *testing.T) {
 	fs, segmentEnd := createThreeSegments(t)
 	for number := range uint64(3) {
 		path := getSegmentPath(number + 1)
-		forEachBitFlip(t, fs, path, 0, segmentEnd, func(damaged *vfs.MemFS, description string) {
+		forEachBitFlip(t, fs, path, 0, segmentEnd, func(damaged *faultfs.MemFS, description string) {
 			before, _ := ReadFile(damaged, path)
 			if _, _, err := openRecords(damaged); !errors.Is(err, ErrDamaged) {
 				t.Fatalf("%s: OpenLog returned %v, expected ErrDamaged", description, err)
@@ -128,7 +130,7 @@ func TestEveryBitFlipInSyncedDataIsDamage(t *testing.T) {
 
 func TestEveryBitFlipInAnUnsyncedRecordIsATornTail(t *testing.T) {
 	fs, records, positions := createSingleSegment(t, 2, []int{10, 10, 10, 10, 10})
-	forEachBitFlip(t, fs, getSegmentPath(1), int(positions[3].Offset), int(positions[4].Offset), func(torn *vfs.MemFS, description string) {
+	forEachBitFlip(t, fs, getSegmentPath(1), int(positions[3].Offset), int(positions[4].Offset), func(torn *faultfs.MemFS, description string) {
 		log, recovered, err := openRecords(torn)
 		if err != nil {
 			t.Fatalf("%s: %v", description, err)
@@ -202,7 +204,7 @@ func TestOtherFormatVersionIsNotDamage(t *testing.T) {
 }
 
 func TestLogLifecycleErrors(t *testing.T) {
-	fs := vfs.NewMem()
+	fs := faultfs.NewMem()
 	expectError := func(err, expected error) {
 		t.Helper()
 		if err == nil || expected != nil && !errors.Is(err, expected) {
@@ -285,7 +287,7 @@ func FuzzOpenLog(f *testing.F) {
 	f.Add(header.appendFrame(frames, 0, nil))
 	f.Add(header.appendFrame(frames, 1<<31, nil))
 	f.Fuzz(func(t *testing.T, frames []byte) {
-		fs := vfs.NewCrashableMem()
+		fs := faultfs.NewCrashableMem()
 		require.NoError(t, CreateDirectory(fs, logDirectory))
 		require.NoError(t, WriteFile(fs, getSegmentPath(1), append(header.encode(), frames...)))
 		if log, records, err := openRecords(fs); err == nil {

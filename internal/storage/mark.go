@@ -6,8 +6,9 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/quorate/quorate/internal/storage/vfs"
 )
 
 // A mark file has two slots in separate pages:
@@ -47,11 +48,11 @@ func OpenMark(fs vfs.FS, path string) (*Mark, error) {
 	if err := mark.decodeSlots(content); err != nil {
 		return nil, fmt.Errorf("mark %s: %w", path, err)
 	}
-	if mark.file, err = fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified); err != nil {
+	if mark.file, err = fs.OpenReadWrite(path); err != nil {
 		return nil, err
 	}
 	// The previous process may have ended before it synced the value, or the directory entry, that was just read.
-	if err := errors.Join(mark.writeSlots(), SyncDirectory(fs, fs.PathDir(path))); err != nil {
+	if err := errors.Join(mark.writeSlots(), SyncDirectory(fs, filepath.Dir(path))); err != nil {
 		return nil, errors.Join(err, mark.Close())
 	}
 	return mark, nil

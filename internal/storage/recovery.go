@@ -5,9 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"slices"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/quorate/quorate/internal/storage/vfs"
 )
 
 const lockFileName = "LOCK"
@@ -60,7 +61,7 @@ func openDirectory(fs vfs.FS, directory string, create bool, initialize func(*Lo
 			return nil, err
 		}
 	}
-	lock, err := fs.Lock(fs.PathJoin(directory, lockFileName))
+	lock, err := fs.Lock(filepath.Join(directory, lockFileName))
 	if err != nil {
 		return nil, fmt.Errorf("lock log %s, which another process may be using: %w", directory, err)
 	}
@@ -105,7 +106,7 @@ func (l *Log) recoverSegments(numbers []uint64, replay func(Position, []byte) er
 
 // replaySegment makes segment number the active one, and returns its content, which reuses buffer.
 func (l *Log) replaySegment(number uint64, buffer []byte, replay func(Position, []byte) error) ([]byte, error) {
-	file, err := l.fs.OpenReadWrite(l.getSegmentPath(number), vfs.WriteCategoryUnspecified)
+	file, err := l.fs.OpenReadWrite(l.getSegmentPath(number))
 	if err != nil {
 		return nil, err
 	}

@@ -5,10 +5,11 @@ import (
 	"crypto/rand"
 	"encoding/binary"
 	"fmt"
+	"path/filepath"
 	"strconv"
 	"strings"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/quorate/quorate/internal/storage/vfs"
 )
 
 // A segment file is a header, frames, and then zeros. Integers are little-endian, checksums CRC-32C.
@@ -55,11 +56,11 @@ func parseSegmentName(name string) (uint64, bool) {
 func createSegment(fs vfs.FS, directory string, number uint64, previousEnd uint32) (*segment, error) {
 	header := segmentHeader{number: number, previousEnd: previousEnd}
 	rand.Read(header.salt[:])
-	path := fs.PathJoin(directory, formatSegmentName(number))
+	path := filepath.Join(directory, formatSegmentName(number))
 	if err := WriteFile(fs, path, header.encode()); err != nil {
 		return nil, err
 	}
-	file, err := fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+	file, err := fs.OpenReadWrite(path)
 	if err != nil {
 		return nil, err
 	}

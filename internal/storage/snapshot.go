@@ -9,7 +9,7 @@ import (
 	"io"
 	"slices"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/quorate/quorate/internal/storage/vfs"
 )
 
 // A snapshot file is the content, its SHA-256 digest, and snapshotMagic.
@@ -34,9 +34,9 @@ func CreateSnapshot(fs vfs.FS, path string) (*SnapshotWriter, error) {
 		return nil, err
 	}
 	var output io.Writer = pending.file
-	if isOnDisk(pending.file) {
+	if pending.file.IsOnDisk() {
 		// Gradual writeback keeps the final sync of a large snapshot from stalling the log's syncs.
-		output = vfs.NewSyncingFile(pending.file, vfs.SyncingFileOptions{BytesPerSync: snapshotWritebackBytes})
+		output = &writebackWriter{file: pending.file}
 	}
 	return &SnapshotWriter{pending: pending, buffer: bufio.NewWriterSize(output, snapshotBufferBytes), hasher: sha256.New()}, nil
 }

@@ -12,6 +12,7 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/tools/go/packages"
 )
 
 const modulePrefix = "github.com/quorate/quorate/"
@@ -157,6 +158,26 @@ func TestIndependentPackagesDoNotImportEachOther(t *testing.T) {
 			if chain := findImportChain(imports, name, rule.forbidden, map[string]bool{}); chain != nil {
 				t.Errorf("forbidden dependency: %s", strings.Join(chain, " -> "))
 			}
+		}
+	}
+}
+
+func TestOnlyTheTestFileSystemLinksPebble(t *testing.T) {
+	const pebbleOwner = "github.com/cockroachdb"
+	for name, paths := range readImports(t) {
+		if name != "internal/verify/faultfs" && slices.ContainsFunc(paths, func(imported string) bool { return isWithin(imported, pebbleOwner) }) {
+			t.Errorf("%s imports a package of %s, and must use internal/storage/vfs or internal/verify/faultfs", name, pebbleOwner)
+		}
+	}
+	// Unlike readImports, this follows the imports of other modules too.
+	config := &packages.Config{Mode: packages.NeedName | packages.NeedImports | packages.NeedDeps, Dir: "../../.."}
+	loaded, err := packages.Load(config, slices.Concat(publicPackages, []string{"./cmd/..."})...)
+	require.NoError(t, err)
+	require.Zero(t, packages.PrintErrors(loaded))
+	require.NotEmpty(t, loaded)
+	for dependency := range packages.Postorder(loaded) {
+		if isWithin(dependency.PkgPath, pebbleOwner) {
+			t.Errorf("a program or a public package depends on %s", dependency.PkgPath)
 		}
 	}
 }

@@ -15,13 +15,13 @@ import (
 	"sync"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/klauspost/compress/s2"
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/internal/async/wait"
 	"github.com/quorate/quorate/internal/state/history"
 	"github.com/quorate/quorate/internal/storage"
+	"github.com/quorate/quorate/internal/storage/vfs"
 	"github.com/quorate/quorate/internal/wire/statepb"
 )
 

@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/samber/lo"
 	"github.com/stretchr/testify/require"
 
@@ -14,8 +13,10 @@ import (
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/consensus"
 	"github.com/quorate/quorate/internal/storage"
+	"github.com/quorate/quorate/internal/storage/vfs"
 	"github.com/quorate/quorate/internal/verify/consensustest"
 	"github.com/quorate/quorate/internal/verify/consensustest/ledger"
+	"github.com/quorate/quorate/internal/verify/faultfs"
 	"github.com/quorate/quorate/internal/wire/peerpb"
 )
 
@@ -38,8 +39,8 @@ func newTestManager() *testManager {
 	return manager
 }
 
-func newTestDisk(t testing.TB) *vfs.MemFS {
-	fs := vfs.NewCrashableMem()
+func newTestDisk(t testing.TB) *faultfs.MemFS {
+	fs := faultfs.NewCrashableMem()
 	require.NoError(t, storage.CreateDirectory(fs, keyDirectoryPath))
 	return fs
 }

@@ -4,15 +4,16 @@ import (
 	"bytes"
 	"errors"
 	"io"
+	"path/filepath"
 	"slices"
 	"testing"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/samber/lo"
 	"github.com/stretchr/testify/require"
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/internal/storage"
+	"github.com/quorate/quorate/internal/storage/vfs"
 	"github.com/quorate/quorate/internal/wire/peerpb"
 )
 
@@ -24,7 +25,7 @@ func splitRecords(joined []byte) [][]byte {
 }
 
 func readLogRecords(t testing.TB, fs vfs.FS) (joined []byte) {
-	log := lo.Must(storage.OpenLog(fs, GetLogDirectory(fs, dataDirectoryPath), func(_ storage.Position, record []byte) error {
+	log := lo.Must(storage.OpenLog(fs, GetLogDirectory(dataDirectoryPath), func(_ storage.Position, record []byte) error {
 		joined = slices.Concat(joined, record, recordSeparator)
 		return nil
 	}))
@@ -43,7 +44,7 @@ func FuzzOpen(f *testing.F) {
 	manager.passStartupCheck()
 	require.NoError(f, manager.Close())
 	var journalRecords []byte
-	journalPath, snapshotPath := GetJournalPath(fs, keyDirectoryPath), manager.snapshots.getPath(1)
+	journalPath, snapshotPath := GetJournalPath(keyDirectoryPath), manager.snapshots.getPath(1)
 	lo.Must(storage.OpenJournal(fs, journalPath, func(record []byte) error {
 		journalRecords = slices.Concat(journalRecords, record, recordSeparator)
 		return nil
@@ -62,7 +63,7 @@ func FuzzOpen(f *testing.F) {
 			require.NoError(t, journal.Close())
 		}
 		if len(snapshot) > 0 {
-			require.NoError(t, storage.CreateDirectory(fs, fs.PathDir(snapshotPath)))
+			require.NoError(t, storage.CreateDirectory(fs, filepath.Dir(snapshotPath)))
 			writer := lo.Must(storage.CreateSnapshot(fs, snapshotPath))
 			lo.Must(writer.Write(snapshot))
 			require.NoError(t, writer.Commit())

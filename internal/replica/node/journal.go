@@ -3,24 +3,25 @@ package node
 import (
 	"bytes"
 	"fmt"
+	"path/filepath"
 	"slices"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/samber/lo"
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/consensus"
 	"github.com/quorate/quorate/internal/storage"
+	"github.com/quorate/quorate/internal/storage/vfs"
 	"github.com/quorate/quorate/internal/wire/peerpb"
 )
 
 const journalFormatVersion = 1
 
 // GetJournalPath returns the path of the signing journal, for storage.ListJournalFiles.
-func GetJournalPath(fs vfs.FS, keyDirectory string) string {
-	return fs.PathJoin(keyDirectory, "journal")
+func GetJournalPath(keyDirectory string) string {
+	return filepath.Join(keyDirectory, "journal")
 }
 
 // signingJournal is the only authority on what the manager has signed. One background job at a time writes and syncs
@@ -99,7 +100,7 @@ func (j *signingJournal) isOtherManager(name string) bool {
 func (j *signingJournal) resetFile(fs vfs.FS, keyDirectory string) (err error) {
 	j.appendPending(&peerpb.JournalRecord{Blocks: j.restoredBlocks, Signing: j.restoredRecords})
 	j.appendVouchers()
-	j.file, err = storage.ResetJournal(fs, GetJournalPath(fs, keyDirectory), j.takePending())
+	j.file, err = storage.ResetJournal(fs, GetJournalPath(keyDirectory), j.takePending())
 	return err
 }
 

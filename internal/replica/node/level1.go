@@ -14,13 +14,13 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"path/filepath"
 	"slices"
-
-	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/storage"
+	"github.com/quorate/quorate/internal/storage/vfs"
 	"github.com/quorate/quorate/internal/wire/peerpb"
 )
 
@@ -42,12 +42,12 @@ func (m highWaterMark) isAuthoritative(journalError error) bool {
 	return m.isVersion1 || !m.isRetired && errors.Is(journalError, storage.ErrEmpty)
 }
 
-func getMarkPath(fs vfs.FS, keyDirectory string) string { return fs.PathJoin(keyDirectory, "mark") }
+func getMarkPath(keyDirectory string) string { return filepath.Join(keyDirectory, "mark") }
 
 func readMark(fs vfs.FS, keyDirectory string) (highWaterMark, error) {
-	file, err := storage.OpenMark(fs, getMarkPath(fs, keyDirectory))
+	file, err := storage.OpenMark(fs, getMarkPath(keyDirectory))
 	if errors.Is(err, storage.ErrDamaged) {
-		return highWaterMark{}, storage.RemoveFile(fs, getMarkPath(fs, keyDirectory))
+		return highWaterMark{}, storage.RemoveFile(fs, getMarkPath(keyDirectory))
 	} else if err != nil {
 		return highWaterMark{}, err
 	}
@@ -65,7 +65,7 @@ func readMark(fs vfs.FS, keyDirectory string) (highWaterMark, error) {
 }
 
 func retireMark(fs vfs.FS, keyDirectory string) error {
-	file, err := storage.OpenMark(fs, getMarkPath(fs, keyDirectory))
+	file, err := storage.OpenMark(fs, getMarkPath(keyDirectory))
 	if err != nil {
 		return err
 	}

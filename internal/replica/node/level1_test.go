@@ -8,18 +8,18 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/samber/lo"
 	"github.com/stretchr/testify/require"
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/internal/storage"
+	"github.com/quorate/quorate/internal/storage/vfs"
+	"github.com/quorate/quorate/internal/verify/faultfs"
 	"github.com/quorate/quorate/internal/wire/peerpb"
 )
 
 func writeLog(t testing.TB, fs vfs.FS, records ...[]byte) {
-	log := lo.Must(storage.ResetLog(fs, GetLogDirectory(fs, dataDirectoryPath)))
+	log := lo.Must(storage.ResetLog(fs, GetLogDirectory(dataDirectoryPath)))
 	for _, record := range records {
 		lo.Must(log.Append(record))
 	}
@@ -35,7 +35,7 @@ func (m *testManager) writeVersion1Files(t testing.TB, fs vfs.FS, body string, m
 		api.Encode(&peerpb.LogRecord{Version1Signing: &peerpb.SigningRecord{FormatVersion: 1, Sequence: 1, ClusterId: checkpoint.ClusterID[:], History: &peerpb.SigningHistory{Epoch: 1}}}),
 		api.Encode(&peerpb.LogRecord{Block: block}),
 		api.Encode(&peerpb.LogRecord{Version1Signing: &peerpb.SigningRecord{FormatVersion: 1, Sequence: 2, Votes: []*peerpb.Vote{vote}, History: &peerpb.SigningHistory{Epoch: 1, LastBlockVoteView: 1}}}))
-	mark := lo.Must(storage.OpenMark(fs, getMarkPath(fs, keyDirectoryPath)))
+	mark := lo.Must(storage.OpenMark(fs, getMarkPath(keyDirectoryPath)))
 	require.NoError(t, errors.Join(mark.Store(lo.Must(binary.Append([]byte{1}, binary.BigEndian, [3]uint64{1, markSequence, 1}))), mark.Close()))
 	return vote
 }
@@ -52,7 +52,7 @@ func expectOnlyVote(t *testing.T, fs vfs.FS, vote *peerpb.Vote) {
 		t.Fatalf("the manager is %s and has sent %d votes, expected it to send only its old one", manager.getPhase(), len(manager.votes))
 	}
 	// A release of format version 1 accepts only a mark that is empty or starts with 1.
-	mark := lo.Must(storage.OpenMark(fs, getMarkPath(fs, keyDirectoryPath)))
+	mark := lo.Must(storage.OpenMark(fs, getMarkPath(keyDirectoryPath)))
 	if !bytes.Equal(mark.Load(), []byte{2}) {
 		t.Fatalf("the mark is %x, expected 02", mark.Load())
 	}
@@ -62,18 +62,18 @@ func expectOnlyVote(t *testing.T, fs vfs.FS, vote *peerpb.Vote) {
 func TestMigrationKeepsAVoteAcrossPowerLossAtEveryWrite(t *testing.T) {
 	manager, memory, random := newTestManager(), newTestDisk(t), rand.New(rand.NewPCG(1, 1))
 	vote := manager.writeVersion1Files(t, memory, "voted", 2)
-	require.NoError(t, manager.openNode(errorfs.Wrap(memory, errorfs.InjectorFunc(func(operation errorfs.Op) error {
-		for percent := 0; percent <= 100 && operation.Kind.ReadOrWrite() == errorfs.OpIsWrite; percent += 50 {
-			crashed := memory.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: percent, RNG: random})
-			if resumed := crashed.CrashClone(vfs.CrashCloneCfg{}); lo.Must(readMark(resumed, keyDirectoryPath)).isVersion1 {
+	require.NoError(t, manager.openNode(faultfs.InjectErrors(memory, func(operation faultfs.Operation) error {
+		for percent := 0; percent <= 100 && operation.IsWrite(); percent += 50 {
+			crashed := memory.CrashClone(faultfs.CrashOptions{UnsyncedDataPercent: percent, RNG: random})
+			if resumed := crashed.CrashClone(faultfs.CrashOptions{}); lo.Must(readMark(resumed, keyDirectoryPath)).isVersion1 {
 				// The previous release starts again, and signs what an unfinished journal lacks.
 				expectOnlyVote(t, resumed, manager.writeVersion1Files(t, resumed, "later", 2))
 			}
 			expectOnlyVote(t, crashed, vote)
 		}
 		return nil
-	}))))
-	wiped := memory.CrashClone(vfs.CrashCloneCfg{})
+	})))
+	wiped := memory.CrashClone(faultfs.CrashOptions{})
 	require.NoError(t, wiped.RemoveAll(dataDirectoryPath))
 	expectOnlyVote(t, wiped, vote)
 }
@@ -102,7 +102,7 @@ func TestMigrationOfAStaleOrLostLogLeadsToARejoin(t *testing.T) {
 			if manager.passStartupCheck(); manager.getPhase() != PhaseRejoining {
 				t.Errorf("start %d with a lost log (%t): the manager is %s, expected it to rejoin", start, isLost, manager.getPhase())
 			}
-			fs = fs.CrashClone(vfs.CrashCloneCfg{})
+			fs = fs.CrashClone(faultfs.CrashOptions{})
 		}
 	}
 }

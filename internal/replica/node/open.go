@@ -5,11 +5,11 @@ import (
 	"fmt"
 	"math"
 	"os"
+	"path/filepath"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/quorate/quorate/internal/storage"
+	"github.com/quorate/quorate/internal/storage/vfs"
 )
 
 // The entries of the data directory. A number follows discardedDirectoryPrefix.
@@ -19,8 +19,8 @@ const (
 )
 
 // GetLogDirectory returns the directory of the log segments.
-func GetLogDirectory(fs vfs.FS, dataDirectory string) string {
-	return fs.PathJoin(dataDirectory, replicaDirectoryName, "log")
+func GetLogDirectory(dataDirectory string) string {
+	return filepath.Join(dataDirectory, replicaDirectoryName, "log")
 }
 
 // Init creates the signing journal of a manager of a new cluster, so that a missing journal always means loss.
@@ -36,7 +36,7 @@ func Init(fs vfs.FS, keys KeyDirectory, dataDirectory string) error {
 	if err := CheckUninitialized(fs, keys.Directory()); err != nil {
 		return err
 	}
-	log, err := storage.CreateLog(fs, GetLogDirectory(fs, dataDirectory))
+	log, err := storage.CreateLog(fs, GetLogDirectory(dataDirectory))
 	if err != nil {
 		return err
 	}
@@ -50,7 +50,7 @@ func Init(fs vfs.FS, keys KeyDirectory, dataDirectory string) error {
 
 // CheckUninitialized returns an error that matches os.ErrExist if keyDirectory has a signing journal or a mark.
 func CheckUninitialized(fs vfs.FS, keyDirectory string) error {
-	for _, path := range [...]string{storage.ListJournalFiles(GetJournalPath(fs, keyDirectory))[0], getMarkPath(fs, keyDirectory)} {
+	for _, path := range [...]string{storage.ListJournalFiles(GetJournalPath(keyDirectory))[0], getMarkPath(keyDirectory)} {
 		if _, err := fs.Stat(path); err == nil {
 			return fmt.Errorf("these keys were initialized before; with an empty data directory the manager catches up by itself: %w", os.ErrExist)
 		} else if !errors.Is(err, os.ErrNotExist) {
@@ -70,7 +70,7 @@ func Open(config Config, now time.Time) (*Node, error) {
 	}
 	node := &Node{config: config, now: now, openedAt: now, journal: signingJournal{clusterID: trust.ClusterID()}}
 	node.recovery.isReplaying = true
-	node.snapshots = snapshotStore{fs: config.FS, directory: config.FS.PathJoin(config.DataDirectory, replicaDirectoryName, "snapshots")}
+	node.snapshots = snapshotStore{fs: config.FS, directory: filepath.Join(config.DataDirectory, replicaDirectoryName, "snapshots")}
 	node.adoptTrust(trust)
 	if err := errors.Join(node.restoreFromDisk(), node.renewNonce()); err != nil {
 		return nil, errors.Join(err, node.Close())
@@ -88,7 +88,7 @@ func (n *Node) restoreFromDisk() error {
 	fs, keyDirectory := n.config.FS, n.config.Keys.Directory()
 	// The journal's lock comes first, because it excludes another process of this manager.
 	var journalLoss error
-	n.journal.file, journalLoss = storage.OpenJournal(fs, GetJournalPath(fs, keyDirectory), n.journal.readRecord)
+	n.journal.file, journalLoss = storage.OpenJournal(fs, GetJournalPath(keyDirectory), n.journal.readRecord)
 	if journalLoss != nil && !errors.Is(journalLoss, storage.ErrEmpty) && !errors.Is(journalLoss, storage.ErrDamaged) {
 		return journalLoss
 	}
@@ -164,7 +164,7 @@ func (n *Node) checkJournal(content *logContent, loss error) error {
 // repairData sets aside the unusable snapshots, and the log if it has damage. The replay then writes the readable
 // start of a damaged log to the new one.
 func (n *Node) repairData(logDamage error, unusablePaths []string) error {
-	logDirectory := GetLogDirectory(n.config.FS, n.config.DataDirectory)
+	logDirectory := GetLogDirectory(n.config.DataDirectory)
 	if logDamage != nil {
 		n.config.Logger.Warn("the log is damaged, so the replica needs its peers' blocks", "error", logDamage)
 		unusablePaths = append(unusablePaths, logDirectory)
@@ -188,7 +188,7 @@ func (n *Node) repairData(logDamage error, unusablePaths []string) error {
 func (n *Node) setAside(paths []string) error {
 	fs := n.config.FS
 	for number := 1; len(paths) > 0; number++ {
-		directory := fs.PathJoin(n.config.DataDirectory, fmt.Sprint(discardedDirectoryPrefix, number))
+		directory := filepath.Join(n.config.DataDirectory, fmt.Sprint(discardedDirectoryPrefix, number))
 		if _, err := fs.Stat(directory); err == nil {
 			continue
 		}
@@ -196,7 +196,7 @@ func (n *Node) setAside(paths []string) error {
 		err := storage.CreateDirectory(fs, directory)
 		for _, path := range paths {
 			if err == nil {
-				err = storage.MoveEntry(fs, path, fs.PathJoin(directory, fs.PathBase(path)))
+				err = storage.MoveEntry(fs, path, filepath.Join(directory, filepath.Base(path)))
 			}
 		}
 		return err

@@ -47,7 +47,7 @@ type finalBatch struct {
 // readLog opens the log and indexes it. A log that is empty or damaged is left closed.
 func (n *Node) readLog(snapshotHeight uint64) (*logContent, error) {
 	content := &logContent{height: snapshotHeight, uncommitted: map[certificate.Hash]loggedBlock{}}
-	records, err := storage.OpenLog(n.config.FS, GetLogDirectory(n.config.FS, n.config.DataDirectory),
+	records, err := storage.OpenLog(n.config.FS, GetLogDirectory(n.config.DataDirectory),
 		func(position storage.Position, encoded []byte) error { return n.readRecord(content, position, encoded) })
 	switch {
 	case errors.Is(err, storage.ErrDamaged):

@@ -8,17 +8,18 @@ import (
 	"hash"
 	"io"
 	"os"
+	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/samber/lo"
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/consensus"
 	"github.com/quorate/quorate/internal/storage"
+	"github.com/quorate/quorate/internal/storage/vfs"
 	"github.com/quorate/quorate/internal/wire/peerpb"
 )
 
@@ -57,7 +58,7 @@ type snapshotStore struct {
 }
 
 func (s *snapshotStore) getPath(height uint64) string {
-	return s.fs.PathJoin(s.directory, fmt.Sprintf("%016x%s", height, snapshotSuffix))
+	return filepath.Join(s.directory, fmt.Sprintf("%016x%s", height, snapshotSuffix))
 }
 
 func (s *snapshotStore) listHeights() []uint64 {
@@ -104,7 +105,7 @@ func (s *snapshotStore) removeUnfinishedFiles() error {
 	// Each removal syncs the directory. So must a start: the last process may have ended between a rename and its sync.
 	for _, name := range append(unfinished, storage.TemporarySuffix) {
 		if err == nil {
-			err = storage.RemoveFile(s.fs, s.fs.PathJoin(s.directory, name))
+			err = storage.RemoveFile(s.fs, filepath.Join(s.directory, name))
 		}
 	}
 	return err

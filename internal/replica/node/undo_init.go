@@ -4,16 +4,16 @@ import (
 	"errors"
 	"fmt"
 	"os"
-
-	"github.com/cockroachdb/pebble/v2/vfs"
+	"path/filepath"
 
 	"github.com/quorate/quorate/internal/storage"
+	"github.com/quorate/quorate/internal/storage/vfs"
 )
 
 // UndoInit removes what a complete or interrupted Init has created. The keys in keyDirectory must have signed nothing.
 // It fails if the log in dataDirectory has a record, because that log belongs to another manager.
 func UndoInit(fs vfs.FS, keyDirectory, dataDirectory string) error {
-	logDirectory := GetLogDirectory(fs, dataDirectory)
+	logDirectory := GetLogDirectory(dataDirectory)
 	log, err := storage.OpenLog(fs, logDirectory, func(storage.Position, []byte) error { return os.ErrExist })
 	if err == nil {
 		err = errors.Join(os.ErrExist, log.Close())
@@ -24,11 +24,11 @@ func UndoInit(fs vfs.FS, keyDirectory, dataDirectory string) error {
 	if err := fs.RemoveAll(logDirectory); err != nil {
 		return err
 	}
-	if err := fs.Remove(fs.PathDir(logDirectory)); err != nil && !errors.Is(err, os.ErrNotExist) {
+	if err := fs.Remove(filepath.Dir(logDirectory)); err != nil && !errors.Is(err, os.ErrNotExist) {
 		return err
 	}
-	journalPaths := storage.ListJournalFiles(GetJournalPath(fs, keyDirectory))
-	for _, path := range append(journalPaths[:], getMarkPath(fs, keyDirectory)) {
+	journalPaths := storage.ListJournalFiles(GetJournalPath(keyDirectory))
+	for _, path := range append(journalPaths[:], getMarkPath(keyDirectory)) {
 		if err := storage.RemoveFile(fs, path); err != nil {
 			return err
 		}

@@ -9,15 +9,15 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"path/filepath"
 	"slices"
 	"sync"
 	"sync/atomic"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/storage"
+	"github.com/quorate/quorate/internal/storage/vfs"
 )
 
 const (
@@ -130,7 +130,7 @@ func (s *Store) saveKeys(all []*Keys) error {
 	return nil
 }
 
-func (s *Store) getPath(name string) string { return s.fs.PathJoin(s.directory, name) }
+func (s *Store) getPath(name string) string { return filepath.Join(s.directory, name) }
 
 // Directory returns the path of the key directory, in which the replica keeps its signing journal.
 func (s *Store) Directory() string { return s.directory }

@@ -10,14 +10,13 @@ import (
 	"path/filepath"
 	"testing"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
-
 	"github.com/stretchr/testify/require"
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/storage"
+	"github.com/quorate/quorate/internal/storage/vfs"
+	"github.com/quorate/quorate/internal/verify/faultfs"
 )
 
 func createStore(t *testing.T, fs vfs.FS, seed byte) *Store {
@@ -65,11 +64,11 @@ func TestCreatedKeysArePrivateAndUsable(t *testing.T) {
 }
 
 func TestKeyRotationSurvivesPowerLossAtEveryWrite(t *testing.T) {
-	memory, random := vfs.NewCrashableMem(), rand.New(rand.NewPCG(1, 2))
+	memory, random := faultfs.NewCrashableMem(), rand.New(rand.NewPCG(1, 2))
 	var required, erased []*Keys
 	checkImages := func() {
 		for _, percent := range []int{0, 50, 100} {
-			store, err := OpenFS(memory.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: percent, RNG: random}), "keys")
+			store, err := OpenFS(memory.CrashClone(faultfs.CrashOptions{UnsyncedDataPercent: percent, RNG: random}), "keys")
 			require.NoError(t, err)
 			for _, keys := range required {
 				if !hasKeys(store, keys) {
@@ -84,10 +83,10 @@ func TestKeyRotationSurvivesPowerLossAtEveryWrite(t *testing.T) {
 		}
 	}
 	required = []*Keys{createStore(t, memory, 1).GetOldestKeys()}
-	fs := errorfs.Wrap(memory, errorfs.InjectorFunc(func(errorfs.Op) error {
+	fs := faultfs.InjectErrors(memory, func(faultfs.Operation) error {
 		checkImages()
 		return nil
-	}))
+	})
 	for epoch := uint64(1); epoch <= 3; epoch++ {
 		store, err := OpenFS(fs, "keys")
 		require.NoError(t, err)
@@ -111,7 +110,7 @@ func TestKeyRotationSurvivesPowerLossAtEveryWrite(t *testing.T) {
 }
 
 func TestDamagedKeyFileNeverYieldsOtherKeys(t *testing.T) {
-	fs := vfs.NewMem()
+	fs := faultfs.NewMem()
 	expected := createStore(t, fs, 1).GetOldestKeys().Identity
 	content, err := storage.ReadFile(fs, "keys/"+keyFileName)
 	require.NoError(t, err)
@@ -130,7 +129,7 @@ func TestTrustIsSavedAndLoaded(t *testing.T) {
 	set := &api.ManagerSet{Epoch: 1}
 	var store *Store
 	for seed := range byte(certificate.ManagerCount) {
-		store = createStore(t, vfs.NewMem(), seed)
+		store = createStore(t, faultfs.NewMem(), seed)
 		set.Managers = append(set.Managers, store.GetOldestKeys().Identity)
 	}
 	trust, err := certificate.NewTrust(api.Encode(&api.Genesis{FormatVersion: certificate.GenesisVersion, Managers: set}))

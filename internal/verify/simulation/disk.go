@@ -4,14 +4,15 @@ import (
 	"errors"
 	"maps"
 	"math/rand/v2"
+	"path/filepath"
 	"slices"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/samber/lo"
 
 	"github.com/quorate/quorate/internal/storage"
+	"github.com/quorate/quorate/internal/storage/vfs"
 	"github.com/quorate/quorate/internal/verify/consensustest"
+	"github.com/quorate/quorate/internal/verify/faultfs"
 )
 
 const (
@@ -23,13 +24,13 @@ var errDiskFailed = errors.New("simulated disk failure")
 
 // disk is a crashable file system whose writes can be made to fail.
 type disk struct {
-	memory *vfs.MemFS
+	memory *faultfs.MemFS
 	// writeCount counts the writes, syncs, renames and removals. All from number failAt on fail, unless that is 0.
 	writeCount, failAt int
 }
 
 func newDisk() *disk {
-	created := &disk{memory: vfs.NewCrashableMem()}
+	created := &disk{memory: faultfs.NewCrashableMem()}
 	lo.Must0(storage.CreateDirectory(created.memory, keyDirectoryPath))
 	return created
 }
@@ -44,20 +45,20 @@ func (d *disk) countWrite() error {
 }
 
 func (d *disk) mountFS() vfs.FS {
-	return errorfs.Wrap(d.memory, errorfs.InjectorFunc(func(operation errorfs.Op) error {
-		if operation.Kind.ReadOrWrite() == errorfs.OpIsWrite && operation.Kind != errorfs.OpFileClose {
+	return faultfs.InjectErrors(d.memory, func(operation faultfs.Operation) error {
+		if operation.IsWrite() && operation != faultfs.Close {
 			return d.countWrite()
 		}
 		return nil
-	}))
+	})
 }
 
 // losePower discards everything that was not synced, or else makes all of it durable. Keeping a random part is left
 // to the tests of package storage, because MemFS draws that part in map order.
 func (d *disk) losePower(keepsUnsynced bool) {
-	config := vfs.CrashCloneCfg{}
+	config := faultfs.CrashOptions{}
 	if keepsUnsynced {
-		config = vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: rand.New(rand.NewPCG(0, 0))}
+		config = faultfs.CrashOptions{UnsyncedDataPercent: 100, RNG: rand.New(rand.NewPCG(0, 0))}
 	}
 	d.memory = d.memory.CrashClone(config)
 }
@@ -69,7 +70,7 @@ func (d *disk) copyDirectory(path string) directoryImage {
 	image := directoryImage{}
 	names, _ := d.memory.List(path)
 	for _, name := range names {
-		if child := d.memory.PathJoin(path, name); lo.Must(d.memory.Stat(child)).IsDir() {
+		if child := filepath.Join(path, name); lo.Must(d.memory.Stat(child)).IsDir() {
 			maps.Copy(image, d.copyDirectory(child))
 		} else {
 			image[child] = lo.Must(storage.ReadFile(d.memory, child))
@@ -83,7 +84,7 @@ func (d *disk) replaceDirectory(path string, image directoryImage) {
 	lo.Must0(d.memory.RemoveAll(path))
 	lo.Must0(storage.CreateDirectory(d.memory, path))
 	for _, file := range slices.Sorted(maps.Keys(image)) {
-		lo.Must0(storage.CreateDirectory(d.memory, d.memory.PathDir(file)))
+		lo.Must0(storage.CreateDirectory(d.memory, filepath.Dir(file)))
 		lo.Must0(storage.WriteFile(d.memory, file, image[file]))
 	}
 }

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"path/filepath"
 	"reflect"
 
 	"github.com/samber/lo"
@@ -125,7 +126,7 @@ func measureHeap(value reflect.Value, visited map[uintptr]reflect.Value) (size i
 
 func (d *disk) measureDirectory(path string) (size int) {
 	for _, name := range lo.Must(d.memory.List(path)) {
-		child := d.memory.PathJoin(path, name)
+		child := filepath.Join(path, name)
 		if info := lo.Must(d.memory.Stat(child)); info.IsDir() {
 			size += d.measureDirectory(child)
 		} else {

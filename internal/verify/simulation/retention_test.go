@@ -10,7 +10,7 @@ import (
 
 func (s *scenario) measureLog(index int) int {
 	disk := s.machines[index].disk
-	return disk.measureDirectory(node.GetLogDirectory(disk.memory, dataDirectoryPath))
+	return disk.measureDirectory(node.GetLogDirectory(dataDirectoryPath))
 }
 
 func TestRestartsDoNotSuspendLogCompaction(t *testing.T) {

@@ -234,7 +234,7 @@ func (s *schedule) admitLoss(target *machine, isFailure bool) bool {
 
 func (m *machine) loseJournal() {
 	m.isDegraded, m.isFailed, m.hasLostJournal = true, true, true
-	paths := storage.ListJournalFiles(node.GetJournalPath(m.disk.memory, keyDirectoryPath))
+	paths := storage.ListJournalFiles(node.GetJournalPath(keyDirectoryPath))
 	for _, path := range drawElement(m.simulator, paths[:], paths[:1], paths[1:]) {
 		lo.Must0(storage.RemoveFile(m.disk.memory, path))
 	}

@@ -10,7 +10,6 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/samber/lo"
 	"github.com/stretchr/testify/require"
 
@@ -94,7 +93,7 @@ func (f *recoveryFixture) waitForRecovery(member *testcluster.Manager, expected 
 }
 
 func (f *recoveryFixture) loseJournal(member *testcluster.Manager) {
-	for _, path := range storage.ListJournalFiles(node.GetJournalPath(vfs.Default, member.KeyDirectory)) {
+	for _, path := range storage.ListJournalFiles(node.GetJournalPath(member.KeyDirectory)) {
 		require.NoError(f.t, os.Remove(path))
 	}
 }

@@ -13,12 +13,12 @@ import (
 	"path/filepath"
 	"strings"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/containerd/errdefs"
 	"github.com/moby/moby/client"
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/internal/storage"
+	"github.com/quorate/quorate/internal/storage/vfs"
 )
 
 // Once a task has run with a shared volume of a plugin, no worker creates it again. But a plugin with Docker's scope local, such as most for NFS,
