@@ -519,7 +519,7 @@ type WorkerProblem struct {
 	Scope ProblemScope           `protobuf:"varint,1,opt,name=scope,proto3,enum=quorate.v1.ProblemScope" json:"scope,omitempty"`
 	// One line of at most MaxProblemMessageBytes.
 	Message string `protobuf:"bytes,2,opt,name=message,proto3" json:"message,omitempty"`
-	// Beside those of scope, the worker gets no new stand-in, or no new task with a secret or config file. From feature level 4.
+	// Beside those of scope, the worker gets no new simulated task, or no new task with a secret or config file. From feature level 4.
 	BlocksStandIns    bool `protobuf:"varint,3,opt,name=blocks_stand_ins,json=blocksStandIns,proto3" json:"blocks_stand_ins,omitempty"`
 	BlocksSecretFiles bool `protobuf:"varint,4,opt,name=blocks_secret_files,json=blocksSecretFiles,proto3" json:"blocks_secret_files,omitempty"`
 	// The worker cannot tell whether the fault is its own. It gets a container that has a network or an ingress port only if no

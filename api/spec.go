@@ -9,7 +9,7 @@ import (
 // SecretsDirectory is the default directory of a container's secrets.
 const SecretsDirectory = "/run/secrets"
 
-// IsContainer reports whether the task is a container, and not a stand-in.
+// IsContainer reports whether the task is a container, and not a simulated task.
 func (t *TaskSpec) IsContainer() bool { return t.GetRuntime() == Runtime_RUNTIME_CONTAINER }
 
 // HasImageDigest reports whether the task's image ends in a SHA-256 digest.
@@ -40,5 +40,5 @@ func (t *TaskSpec) SelectsContainers(current *TaskSpec, containerWorkerCount uin
 	return t.IsContainer() || t != nil && t.Runtime == nil && (containerWorkerCount > 0 || current.IsContainer())
 }
 
-// RunsCode reports whether the task runs code that the operator chose, unlike a sleeping stand-in.
+// RunsCode reports whether the task runs code that the operator chose, unlike a sleeping simulated task.
 func (t *TaskSpec) RunsCode() bool { return t.IsContainer() || len(t.GetCommand()) > 0 }

@@ -76,7 +76,7 @@ func (Priority) EnumDescriptor() ([]byte, []int) {
 type Runtime int32
 
 const (
-	// A process or a record that stands in for the container. No image is pulled.
+	// A process or a record that substitutes for the container. No image is pulled.
 	Runtime_RUNTIME_STAND_IN  Runtime = 0
 	Runtime_RUNTIME_CONTAINER Runtime = 1
 )
@@ -778,7 +778,7 @@ type TaskSpec struct {
 	// A container's image ends in @sha256:DIGEST, unless unresolved_image is set.
 	Image string `protobuf:"bytes,1,opt,name=image,proto3" json:"image,omitempty"`
 	// The entrypoint followed by its arguments; see entrypoint_length. If empty, a container runs its image's command,
-	// and a stand-in is a sleeping process.
+	// and a simulated task is a sleeping process.
 	Command []string `protobuf:"bytes,2,rep,name=command,proto3" json:"command,omitempty"`
 	// KEY=VALUE entries.
 	Env              []string           `protobuf:"bytes,3,rep,name=env,proto3" json:"env,omitempty"`
@@ -795,14 +795,14 @@ type TaskSpec struct {
 	// Incremented to replace the tasks without another change.
 	ForceUpdate uint64 `protobuf:"varint,12,opt,name=force_update,json=forceUpdate,proto3" json:"force_update,omitempty"`
 	// If absent, the state machine selects RUNTIME_CONTAINER for a service that already has it, and in a cluster in which
-	// a worker has it. A stored spec without a runtime runs stand-ins.
+	// a worker has it. A stored spec without a runtime runs simulated tasks.
 	Runtime *Runtime `protobuf:"varint,13,opt,name=runtime,proto3,enum=quorate.v1.Runtime,oneof" json:"runtime,omitempty"`
 	// Lets a container run an image without a digest. Each worker then runs what the tag names at that time.
 	UnresolvedImage bool `protobuf:"varint,14,opt,name=unresolved_image,json=unresolvedImage,proto3" json:"unresolved_image,omitempty"`
 	// The number of leading words of command that replace the image's entrypoint; 0 clears the entrypoint. If absent, all
 	// of command are arguments of the image's entrypoint.
 	EntrypointLength *uint32 `protobuf:"varint,15,opt,name=entrypoint_length,json=entrypointLength,proto3,oneof" json:"entrypoint_length,omitempty"`
-	// Stand-ins ignore it.
+	// Simulated tasks ignore it.
 	Container *ContainerSpec       `protobuf:"bytes,17,opt,name=container,proto3" json:"container,omitempty"`
 	Networks  []*NetworkAttachment `protobuf:"bytes,18,rep,name=networks,proto3" json:"networks,omitempty"`
 	// Time between a task's removal from the endpoints and its stop signal. Default: 2 s for a task that serves a port, else 0.
@@ -2048,7 +2048,7 @@ func (x *Port) GetIngress() uint32 {
 type HealthCheck struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Exactly one of command, http_port, tcp_port, image_command and disabled is set. Network probes go to a container's own
-	// address, and to loopback for a stand-in.
+	// address, and to loopback for a simulated task.
 	Command       []string `protobuf:"bytes,1,rep,name=command,proto3" json:"command,omitempty"`
 	HttpPort      uint32   `protobuf:"varint,2,opt,name=http_port,json=httpPort,proto3" json:"http_port,omitempty"`
 	HttpPath      string   `protobuf:"bytes,3,opt,name=http_path,json=httpPath,proto3" json:"http_path,omitempty"`

@@ -17,7 +17,7 @@ import (
 )
 
 // CreateBackup writes a backup of the cluster state to path, atomically and with mode 0600. It reflects every command
-// that was acknowledged before the call. Two managers vouch for its digest, and the client signs it. Only an
+// that was acknowledged before the call. Two managers attest its digest, and the client signs it. Only an
 // administrator may call it. The file holds the secrets in encrypted form, and everything else in the clear.
 func (c *Client) CreateBackup(ctx context.Context, path string) (info *BackupInfo, err error) {
 	err = c.retryInEpoch(ctx, func(ctx context.Context, current *epoch) error {

@@ -30,7 +30,7 @@ type LogLine struct {
 	Service string
 	Slot    uint32
 	Worker  string
-	// Time is when the engine received the line. It is zero for a stand-in.
+	// Time is when the engine received the line. It is zero for a simulated task.
 	Time time.Time
 	// Text has no terminator. It is whatever the task wrote, control characters included.
 	Text string

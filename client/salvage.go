@@ -17,7 +17,7 @@ const epochAdoptionDelay = 3 * time.Second
 
 // SalvageBackup is CreateBackup for a cluster that can no longer commit. The backup has every acknowledged command that
 // a reachable honest manager holds, also if no manager has stored its certificate, and may have commands whose outcome
-// was unknown. Two managers vouch for it. It fails if they cannot obtain a block that may hold an acknowledged command.
+// was unknown. Two managers attest it. It fails if they cannot obtain a block that may hold an acknowledged command.
 // It also fails if a faulty leader has signed a fork whose branches have conflicting commands: see SalvageBranch.
 func (c *Client) SalvageBackup(ctx context.Context, path string) (info *BackupInfo, err error) {
 	return c.SalvageBranch(ctx, path, "")
@@ -91,7 +91,7 @@ func (c *Client) collectVotes(ctx context.Context, current *epoch) (base salvage
 		replyCount++
 		votes[index] = response.Backup.GetVotes()
 		for _, commit := range []*api.CommitCertificate{response.Backup.GetCertificate(), votes[index].GetHighestCommit()} {
-			// A manager without a certificate may still have votes, and can vouch once it has caught up.
+			// A manager without a certificate may still have votes, and can attest once it has caught up.
 			verified, err := c.verifyProof(current, &api.CheckpointProof{Certificate: commit})
 			if err == nil && (base.verifiedCheckpoint == nil || isLaterCheckpoint(&verified.checkpoint, &base.checkpoint)) {
 				base = salvageBase{verified, index}

@@ -34,8 +34,8 @@ type block struct {
 	isJournaled bool
 	// isLocal marks a block from the manager's disk, its own proposal or catch-up. It stays without a pin.
 	isLocal bool
-	// pinnedBy keeps a block that is not valid in memory. proposalVouchers is empty unless the block fills a slot.
-	pinnedBy, proposalVouchers voucherSet
+	// pinnedBy keeps a block that is not valid in memory. proposalAttesters is empty unless the block fills a slot.
+	pinnedBy, proposalAttesters attesterSet
 	// wasFetched is set if the block has arrived in a response.
 	wasFetched bool
 	// commit is set when the block commits through a certificate of its own.
@@ -59,9 +59,9 @@ type block struct {
 
 func (b *block) isValid() bool { return b != nil && b.status == blockValid }
 
-// isVouchedFor reports whether the manager may send b to a peer: it has executed, journaled or proposed it, or a commit
+// isAttested reports whether the manager may send b to a peer: it has executed, journaled or proposed it, or a commit
 // certificate covers it.
-func (b *block) isVouchedFor() bool {
+func (b *block) isAttested() bool {
 	return b.isValid() || (b.status == blockPending && (b.isLocal || b.pinnedBy.isFinal()))
 }
 

@@ -121,7 +121,7 @@ func TestFillerAtHonestPeersDoesNotBlockTheBase(t *testing.T) {
 	c.requireBaseWithin(1)
 }
 
-func TestFillerCostsOnlyTheBudgetOfItsVoucher(t *testing.T) {
+func TestFillerCostsOnlyTheBudgetOfItsAttester(t *testing.T) {
 	const leader = 2
 	for _, blockCount := range []int{9, 20} {
 		c := newCluster(t)

@@ -15,17 +15,17 @@ import (
 type certified struct {
 	reference
 	commit *api.CommitCertificate
-	// vouchers has commitVoucher and the signers. Two of them are honest, whoever has sent the certificate.
-	vouchers voucherSet
+	// attesters has commitAttester and the signers. Two of them are honest, whoever has sent the certificate.
+	attesters attesterSet
 	// acceptedAt is when this certificate or a higher one first arrived.
 	acceptedAt time.Time
 }
 
 // acceptCommit records a verified commit certificate of this epoch.
 func (c *Core) acceptCommit(commit *api.CommitCertificate, checkpoint *certificate.Checkpoint) {
-	accepted := certified{reference{locateCheckpoint(checkpoint), checkpoint.BlockHash}, commit, commitVoucher, c.now}
+	accepted := certified{reference{locateCheckpoint(checkpoint), checkpoint.BlockHash}, commit, commitAttester, c.now}
 	for _, signature := range commit.Signatures {
-		accepted.vouchers |= selectVoucher(int(signature.Signer))
+		accepted.attesters |= selectAttester(int(signature.Signer))
 	}
 	if !c.highestCommit.Reaches(accepted.Position) {
 		c.highestCommit, c.horizon = accepted, max(c.horizon, accepted.View+1)

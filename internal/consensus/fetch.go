@@ -21,8 +21,8 @@ type fetcher struct {
 // fetch is a block that is needed and not held.
 type fetch struct {
 	reference
-	// vouchers and hasFetchedDescendant are renewed by each search for a block to execute.
-	vouchers             voucherSet
+	// attesters and hasFetchedDescendant are renewed by each search for a block to execute.
+	attesters            attesterSet
 	hasFetchedDescendant bool
 	// requested have been asked for the block in this attempt.
 	requested             PeerSet
@@ -32,17 +32,17 @@ type fetch struct {
 
 func (f *fetcher) unmarkAll() {
 	for _, missing := range f.fetches {
-		missing.vouchers, missing.hasFetchedDescendant = 0, false
+		missing.attesters, missing.hasFetchedDescendant = 0, false
 	}
 }
 
 func (f *fetcher) dropUnmarked() {
-	maps.DeleteFunc(f.fetches, func(_ certificate.Hash, missing *fetch) bool { return missing.vouchers == 0 })
+	maps.DeleteFunc(f.fetches, func(_ certificate.Hash, missing *fetch) bool { return missing.attesters == 0 })
 }
 
-// needBlock notes that vouchers, which may be empty, assert a block that the manager lacks.
-func (f *fetcher) needBlock(now time.Time, target reference, vouchers voucherSet, hasFetchedDescendant bool) {
-	if vouchers == 0 {
+// needBlock notes that attesters, which may be empty, assert a block that the manager lacks.
+func (f *fetcher) needBlock(now time.Time, target reference, attesters attesterSet, hasFetchedDescendant bool) {
+	if attesters == 0 {
 		return
 	}
 	missing := f.fetches[target.hash]
@@ -51,16 +51,16 @@ func (f *fetcher) needBlock(now time.Time, target reference, vouchers voucherSet
 		f.fetches[target.hash] = missing
 	}
 	// A faulty child can misstate the position of its parent.
-	if vouchers.isFinal() || (!missing.vouchers.isFinal() && target.Reaches(missing.Position)) {
+	if attesters.isFinal() || (!missing.attesters.isFinal() && target.Reaches(missing.Position)) {
 		missing.reference = target
 	}
-	missing.vouchers |= vouchers
+	missing.attesters |= attesters
 	missing.hasFetchedDescendant = missing.hasFetchedDescendant || hasFetchedDescendant
 }
 
 // needProposal is needBlock for a target whose own header has given its position.
-func (f *fetcher) needProposal(now time.Time, target reference, vouchers voucherSet) {
-	f.needBlock(now, target, vouchers, false)
+func (f *fetcher) needProposal(now time.Time, target reference, attesters attesterSet) {
+	f.needBlock(now, target, attesters, false)
 	if missing := f.fetches[target.hash]; missing != nil {
 		missing.reference = target
 	}
@@ -76,12 +76,12 @@ func (f *fetcher) listSorted() []*fetch {
 	})
 }
 
-// selectRecipients returns the peers to ask for missing now. Only vouchers are asked, so a faulty manager cannot make
+// selectRecipients returns the peers to ask for missing now. Only attesters are asked, so a faulty manager cannot make
 // honest ones exchange blocks. The exception is a block that this manager itself knows to be valid.
 func (f *fetcher) selectRecipients(missing *fetch, isLarge bool) PeerSet {
 	peers := AllManagers &^ SelectPeer(f.self)
-	holders := PeerSet(missing.vouchers) & peers
-	isKnownValid := missing.vouchers&^voucherSet(peers) != 0
+	holders := PeerSet(missing.attesters) & peers
+	isKnownValid := missing.attesters&^attesterSet(peers) != 0
 	if isKnownValid && (holders == 0 || missing.attemptCount > 0) {
 		holders = peers
 	}
@@ -107,7 +107,7 @@ func (c *Core) needProposedBlocks() {
 	}
 	for _, proposed := range current.slots {
 		if proposed.Height <= c.root.Height+WindowBlocks && c.blocks[proposed.hash] == nil {
-			c.fetcher.needProposal(c.now, proposed.reference, c.pending.filterSolvent(proposed.vouchers))
+			c.fetcher.needProposal(c.now, proposed.reference, c.pending.filterSolvent(proposed.attesters))
 		}
 	}
 }
@@ -175,7 +175,7 @@ func (c *Core) findHeader(target reference) *certificate.Header {
 	return nil
 }
 
-// requestBlock asks the vouchers that it has not asked yet, and all again after a timeout. header may be nil.
+// requestBlock asks the attesters that it has not asked yet, and all again after a timeout. header may be nil.
 func (c *Core) requestBlock(missing *fetch, header *certificate.Header, transferTime time.Duration) {
 	isCatchingUp := c.leavesFinalBlocksToCatchUp(missing)
 	if isCatchingUp && c.highestCommit.Reaches(missing.Position) && (header == nil || missing.requested != 0) {
@@ -210,7 +210,7 @@ func (c *Core) countAncestorsToRequest(missing *fetch, header *certificate.Heade
 	if header != nil {
 		parent = c.blocks[header.ParentHash]
 		parentFetch := c.fetcher.fetches[header.ParentHash]
-		isParentRequested := parentFetch != nil && missing.vouchers&^commitVoucher&^parentFetch.vouchers == 0
+		isParentRequested := parentFetch != nil && missing.attesters&^commitAttester&^parentFetch.attesters == 0
 		if parent.isValid() || isParentRequested {
 			return 0
 		}

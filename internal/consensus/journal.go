@@ -143,7 +143,7 @@ func (c *Core) Restore(now time.Time, blocks []*peerpb.Block, records []*peerpb.
 	c.markLevel1Root()
 	for _, message := range blocks {
 		if decoded, err := decodeHeader(message.Header); err == nil && decoded.header.Epoch == c.managers.Epoch() {
-			c.reportInvalid(FromLog, c.receiveLocalBlock(FromLog, message, journalVoucher))
+			c.reportInvalid(FromLog, c.receiveLocalBlock(FromLog, message, journalAttester))
 			if restored := c.blocks[decoded.hash]; restored != nil {
 				restored.isJournaled = true
 			}

@@ -19,10 +19,10 @@ const (
 	maxViewsAhead = 16
 	// maxSlotsAhead is how far a header may be past the highest block that is known to be justified.
 	maxSlotsAhead = 2 * WindowBlocks
-	// maxBlocksPerVoucher and maxBytesPerVoucher are the budget of one voucher for blocks that wait for execution. A
-	// chain that an honest manager vouches for fits one window.
-	maxBlocksPerVoucher = 3 * WindowBlocks
-	maxBytesPerVoucher  = 3 * WindowBytes
+	// maxBlocksPerAttester and maxBytesPerAttester are the budget of one attester for blocks that wait for execution. A
+	// chain that an honest manager attests fits one window.
+	maxBlocksPerAttester = 3 * WindowBlocks
+	maxBytesPerAttester  = 3 * WindowBytes
 	// maxHeightsAhead is the lag past which a Core ignores proposals and votes, and only catches up.
 	maxHeightsAhead = 8 * WindowBlocks
 	// maxWaitingCommits limits the certificates that wait for their blocks. The lowest ones and the highest stay.

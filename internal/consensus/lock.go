@@ -15,8 +15,8 @@ type lock struct {
 	reference
 	// proof has the fields that certify the block.
 	proof *peerpb.Justification
-	// vouchers have signed the block or a descendant, or sent the lock.
-	vouchers voucherSet
+	// attesters have signed the block or a descendant, or sent the lock.
+	attesters attesterSet
 	// isInvalid means that the block or an ancestor is invalid.
 	isInvalid bool
 	// hasPanicked is set if the execution of a block of its chain has panicked. The lock may still become usable.
@@ -63,20 +63,20 @@ func (c *Core) formCertificates(current *round) {
 		switch base, isDecided := selectBase([certificate.Quorum]*closingVote(three), c.isBelowLevel4()); {
 		case !isDecided:
 		case !base.hash.IsZero():
-			c.addLock(current, &lock{reference: base, proof: &peerpb.Justification{ClosingVotes: votes}, vouchers: listVouchers(three, base)})
+			c.addLock(current, &lock{reference: base, proof: &peerpb.Justification{ClosingVotes: votes}, attesters: listAttesters(three, base)})
 		case current.skipCertificate == nil:
 			current.skipCertificate, c.horizon = &peerpb.SkipCertificate{Votes: votes}, max(c.horizon, current.view+1)
 		}
 	}
 }
 
-func listVouchers(votes []*closingVote, target reference) (vouchers voucherSet) {
+func listAttesters(votes []*closingVote, target reference) (attesters attesterSet) {
 	for _, closing := range votes {
 		if closing.anchor == target || slices.Contains(closing.chain, target) {
-			vouchers |= selectVoucher(int(closing.vote.Signer))
+			attesters |= selectAttester(int(closing.vote.Signer))
 		}
 	}
-	return vouchers
+	return attesters
 }
 
 // formHeaderLock locks a last header, which may be nil, if two non-leaders have closed the view on it or on no block.
@@ -86,14 +86,14 @@ func (c *Core) formHeaderLock(current *round, signed *peerpb.SignedHeader) {
 	if signed == nil || err != nil {
 		return
 	}
-	proof, vouchers := &peerpb.Lock{Header: signed}, selectVoucher(peerpb.GetLeader(current.view))
+	proof, attesters := &peerpb.Lock{Header: signed}, selectAttester(peerpb.GetLeader(current.view))
 	for signer, closing := range current.closingVotes {
 		if closing == nil || signer == peerpb.GetLeader(current.view) {
 			continue
 		}
 		vote := closing.vote
 		if vote.Header != nil && certificate.HashHeader(vote.Header.Header) == last.hash {
-			vouchers |= selectVoucher(signer)
+			attesters |= selectAttester(signer)
 		} else if vote.Header != nil {
 			continue
 		}
@@ -101,7 +101,7 @@ func (c *Core) formHeaderLock(current *round, signed *peerpb.SignedHeader) {
 	}
 	if len(proof.Votes) >= lockVoteCount {
 		proof.Votes = proof.Votes[:lockVoteCount]
-		c.addLock(current, &lock{reference: last.reference, proof: &peerpb.Justification{Lock: proof}, vouchers: vouchers})
+		c.addLock(current, &lock{reference: last.reference, proof: &peerpb.Justification{Lock: proof}, attesters: attesters})
 	}
 }
 
@@ -113,7 +113,7 @@ func stripVote(vote *peerpb.Vote) *peerpb.Vote {
 func (c *Core) addLock(current *round, added *lock) {
 	for _, known := range current.formedLocks {
 		if known.hash == added.hash {
-			known.vouchers |= added.vouchers
+			known.attesters |= added.attesters
 			return
 		}
 	}

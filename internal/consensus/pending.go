@@ -7,24 +7,24 @@ import (
 	"github.com/quorate/quorate/certificate"
 )
 
-// voucherSet is a set of those who assert that a block and its ancestors are valid. The low bits are the managers, as
-// in a PeerSet. A manager vouches by proposing a block, voting for it, or sending it or its lock.
-type voucherSet uint8
+// attesterSet is a set of those who assert that a block and its ancestors are valid. The low bits are the managers, as
+// in a PeerSet. A manager attests a block by proposing it, voting for it, or sending it or its lock.
+type attesterSet uint8
 
 const (
-	// journalVoucher stands for the manager's own signing journal, and commitVoucher for the commit certificates.
-	journalVoucher voucherSet = 1 << FromLog
-	commitVoucher  voucherSet = journalVoucher << 1
-	voucherCount              = certificate.ManagerCount + 2
+	// journalAttester stands for the manager's own signing journal, and commitAttester for the commit certificates.
+	journalAttester attesterSet = 1 << FromLog
+	commitAttester  attesterSet = journalAttester << 1
+	attesterCount               = certificate.ManagerCount + 2
 )
 
-// selectVoucher returns the set of one manager, or journalVoucher for FromLog.
-func selectVoucher(index int) voucherSet { return voucherSet(SelectPeer(index)) }
+// selectAttester returns the set of one manager, or journalAttester for FromLog.
+func selectAttester(index int) attesterSet { return attesterSet(SelectPeer(index)) }
 
-func (s voucherSet) isFinal() bool { return s&commitVoucher != 0 }
+func (s attesterSet) isFinal() bool { return s&commitAttester != 0 }
 
-// pendingBlocks decides which of the blocks that wait for execution stay in memory. Each voucher has a budget, and a
-// block stays while the budget of any of its vouchers pins it. Whoever has delivered it plays no other role, so no
+// pendingBlocks decides which of the blocks that wait for execution stay in memory. Each attester has a budget, and a
+// block stays while the budget of any of its attesters pins it. Whoever has delivered it plays no other role, so no
 // manager can spend another's budget. docs/internals/resources.md has the argument.
 //
 // The pins are not released one by one. Each search for a block to execute starts from empty budgets, pins what it
@@ -32,9 +32,9 @@ func (s voucherSet) isFinal() bool { return s&commitVoucher != 0 }
 type pendingBlocks struct {
 	// blocks is in the order of arrival. It may still list blocks that have become valid or obsolete.
 	blocks []*block
-	usage  [voucherCount]struct{ blockCount, byteCount uint64 }
-	// exhausted holds the vouchers whose budget is spent, and pastOneWindow those that have spent a window of it.
-	exhausted, pastOneWindow voucherSet
+	usage  [attesterCount]struct{ blockCount, byteCount uint64 }
+	// exhausted holds the attesters whose budget is spent, and pastOneWindow those that have spent a window of it.
+	exhausted, pastOneWindow attesterSet
 	// extraBlockCount raises each budget by the first blocks of the views since the last commit, which no window limits.
 	extraBlockCount uint64
 }
@@ -47,54 +47,54 @@ func (p *pendingBlocks) unpinAll(extraBlockCount uint64) {
 	}
 }
 
-// filterSolvent returns those of vouchers whose budget is not spent. The commit certificates alone pay for a final
+// filterSolvent returns those of attesters whose budget is not spent. The commit certificates alone pay for a final
 // block, so that a long final chain leaves the managers their budgets.
-func (p *pendingBlocks) filterSolvent(vouchers voucherSet) voucherSet {
+func (p *pendingBlocks) filterSolvent(attesters attesterSet) attesterSet {
 	switch {
-	case !vouchers.isFinal():
-		return vouchers &^ p.exhausted
+	case !attesters.isFinal():
+		return attesters &^ p.exhausted
 	case p.exhausted.isFinal():
 		return 0
 	}
-	return vouchers
+	return attesters
 }
 
-// pinBlock charges target to each of vouchers that can afford it, and returns those that may go on to its parent.
-func (p *pendingBlocks) pinBlock(target *block, vouchers voucherSet) voucherSet {
+// pinBlock charges target to each of attesters that can afford it, and returns those that may go on to its parent.
+func (p *pendingBlocks) pinBlock(target *block, attesters attesterSet) attesterSet {
 	if !target.isLocal {
-		p.chargeBlock(target, p.filterSolvent(vouchers))
+		p.chargeBlock(target, p.filterSolvent(attesters))
 	}
 	switch {
 	case target.isLocal || target.pinnedBy.isFinal():
-		return vouchers
-	case vouchers.isFinal():
+		return attesters
+	case attesters.isFinal():
 		return 0
 	}
-	return vouchers & target.pinnedBy
+	return attesters & target.pinnedBy
 }
 
-// chargeBlock charges target to vouchers, also beyond their budgets.
-func (p *pendingBlocks) chargeBlock(target *block, vouchers voucherSet) {
-	if (vouchers | target.pinnedBy).isFinal() {
-		vouchers = commitVoucher
+// chargeBlock charges target to attesters, also beyond their budgets.
+func (p *pendingBlocks) chargeBlock(target *block, attesters attesterSet) {
+	if (attesters | target.pinnedBy).isFinal() {
+		attesters = commitAttester
 	}
-	for remaining := vouchers &^ target.pinnedBy; remaining != 0; remaining &= remaining - 1 {
+	for remaining := attesters &^ target.pinnedBy; remaining != 0; remaining &= remaining - 1 {
 		index := bits.TrailingZeros8(uint8(remaining))
-		voucher, usage := voucherSet(1)<<index, &p.usage[index]
+		attester, usage := attesterSet(1)<<index, &p.usage[index]
 		usage.blockCount++
 		usage.byteCount += uint64(len(target.payload))
-		blockLimit := uint64(maxBlocksPerVoucher)
-		if voucher == commitVoucher {
+		blockLimit := uint64(maxBlocksPerAttester)
+		if attester == commitAttester {
 			blockLimit = maxHeightsAhead
 		}
-		if usage.blockCount >= blockLimit+p.extraBlockCount || usage.byteCount >= maxBytesPerVoucher {
-			p.exhausted |= voucher
+		if usage.blockCount >= blockLimit+p.extraBlockCount || usage.byteCount >= maxBytesPerAttester {
+			p.exhausted |= attester
 		}
 		if usage.blockCount >= WindowBlocks || usage.byteCount >= WindowBytes {
-			p.pastOneWindow |= voucher
+			p.pastOneWindow |= attester
 		}
 	}
-	target.pinnedBy |= vouchers
+	target.pinnedBy |= attesters
 }
 
 // dropUnpinned ends a search. It pins the proposals that may be needed next, and deletes the blocks without a pin from
@@ -104,11 +104,11 @@ func (p *pendingBlocks) dropUnpinned(held map[certificate.Hash]*block, currentVi
 		if pending.isValid() || pending.isLocal || held[pending.hash] != pending {
 			return true
 		}
-		vouchers := pending.proposalVouchers
+		attesters := pending.proposalAttesters
 		if pending.View < currentView {
-			vouchers &^= p.pastOneWindow
+			attesters &^= p.pastOneWindow
 		}
-		p.pinBlock(pending, vouchers)
+		p.pinBlock(pending, attesters)
 		if pending.pinnedBy == 0 {
 			delete(held, pending.hash)
 		}

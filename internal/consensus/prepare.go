@@ -24,7 +24,7 @@ func DropFalsePayloads(message *peerpb.PeerMessage) {
 }
 
 // SplitResponse returns messages that have the effect of message, each with at most maxBlocksPerCall fetched blocks. The
-// first is message itself. Each later one repeats the last block of the one before, whose vouchers then pin the rest.
+// first is message itself. Each later one repeats the last block of the one before, whose attesters then pin the rest.
 func SplitResponse(message *peerpb.PeerMessage) []*peerpb.PeerMessage {
 	parts := []*peerpb.PeerMessage{message}
 	remaining := message.FetchedBlocks[:min(len(message.FetchedBlocks), maxFetchedBlocks)]

@@ -58,7 +58,7 @@ func (c *Core) ReceiveFinal(now time.Time, from int, entry *peerpb.SyncEntry) {
 	}
 	if decoded, err := decodeHeader(entry.GetBlock().GetHeader()); err == nil && decoded.hash == *expectedHash {
 		*expectedHash = decoded.header.ParentHash
-		c.reportInvalid(from, c.receiveLocalBlock(from, entry.Block, commitVoucher))
+		c.reportInvalid(from, c.receiveLocalBlock(from, entry.Block, commitAttester))
 	}
 }
 
@@ -152,7 +152,7 @@ func (c *Core) receiveJustification(from int, justification *peerpb.Justificatio
 	if received == nil {
 		return nil, err
 	}
-	received.vouchers = selectVoucher(from)
+	received.attesters = selectAttester(from)
 	// An honest peer sends only locks whose blocks are valid. A faulty one gets one chain executed in each view.
 	known := &c.addRound(lockView).receivedLocks[from]
 	if *known == nil || (!(*known).isInvalid && !(*known).hasPanicked && *known != c.plan.lock && (*known).hash != received.hash) {

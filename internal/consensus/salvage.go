@@ -25,7 +25,7 @@ type salvageRequest struct {
 
 type salvageTarget struct {
 	reference
-	vouchers voucherSet
+	attesters attesterSet
 }
 
 // Salvage is the result of executing the blocks of a salvage. Each is valid, and the first block of each view below it
@@ -91,7 +91,7 @@ func parseSalvageTargets(blocks []*api.VotedBlock) (targets []salvageTarget, _ e
 			return nil, fmt.Errorf("a salvaged block has a hash of %d bytes and voter %d", len(voted.GetHash()), voted.GetVoter())
 		}
 		target := reference{Position{voted.View, voted.Height}, certificate.Hash(voted.Hash)}
-		targets = append(targets, salvageTarget{target, selectVoucher(int(voted.Voter))})
+		targets = append(targets, salvageTarget{target, selectAttester(int(voted.Voter))})
 	}
 	return targets, nil
 }

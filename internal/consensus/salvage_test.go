@@ -34,19 +34,19 @@ func nameVotedBlock(t *testing.T, voter uint32, encoded []byte) *api.VotedBlock 
 
 func TestManagerThatDoesNotVoteSalvagesBothBranchesOfATie(t *testing.T) {
 	c := newCluster(t)
-	first, rival := c.proposeFirst(1), c.proposeFirst(2)
+	first, conflicting := c.proposeFirst(1), c.proposeFirst(2)
 	c.members[0].SetVoting(false)
 	c.deliverNow(faulty, 2, &peerpb.PeerMessage{Block: first.Block})
-	c.deliverNow(faulty, 3, &peerpb.PeerMessage{Block: rival.Block})
+	c.deliverNow(faulty, 3, &peerpb.PeerMessage{Block: conflicting.Block})
 	c.restartMember(3)
-	require.Equal(t, [][]byte{rival.Header.Header}, c.members[3].ListVotedHeaders())
+	require.Equal(t, [][]byte{conflicting.Header.Header}, c.members[3].ListVotedHeaders())
 
-	salvage, err := c.salvageAt(0, nameVotedBlock(t, 2, first.Header.Header), nameVotedBlock(t, 3, rival.Header.Header))
+	salvage, err := c.salvageAt(0, nameVotedBlock(t, 2, first.Header.Header), nameVotedBlock(t, 3, conflicting.Header.Header))
 	require.NoError(t, err)
 	require.Equal(t, first.checkpoint.StateHash, salvage.State.(*ledger.State).Hash)
 	require.Len(t, salvage.Branches, 2)
 	require.Len(t, salvage.Branches[1], 1)
-	require.Equal(t, rival.checkpoint.StateHash, salvage.Branches[1][0].StateHash)
+	require.Equal(t, conflicting.checkpoint.StateHash, salvage.Branches[1][0].StateHash)
 	require.Empty(t, c.members[0].journal, "the salvage has signed something")
 }
 

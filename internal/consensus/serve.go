@@ -38,13 +38,13 @@ func (c *Core) findRecentBlock(hash certificate.Hash) *block {
 	return nil
 }
 
-// findServableBlock returns the block with hash if the manager holds it and vouches for it, or nil.
+// findServableBlock returns the block with hash if the manager holds it and attests it, or nil.
 func (c *Core) findServableBlock(hash certificate.Hash) *block {
 	target := c.blocks[hash]
 	if target == nil || target == c.root {
 		target = c.findRecentBlock(hash)
 	}
-	if target == nil || !target.isVouchedFor() {
+	if target == nil || !target.isAttested() {
 		return nil
 	}
 	return target

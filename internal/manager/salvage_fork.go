@@ -31,11 +31,11 @@ func listCommandBlocks(branch []consensus.OpaqueExecution) (blocks []*blockEffec
 func mergeBranches(first *state.State, branches []forkBranch) (*state.State, error) {
 	merged, mergedBlocks := first, slices.Clone(branches[0].blocks)
 	for _, branch := range branches[1:] {
-		for _, rival := range branch.blocks {
+		for _, conflicting := range branch.blocks {
 			if next := merged.NextManagers(); next != nil {
 				merged = merged.EnterEpoch(next)
 			}
-			executed := &blockEffects{block: state.Block{Height: merged.Height() + 1, Commands: rival.block.Commands}}
+			executed := &blockEffects{block: state.Block{Height: merged.Height() + 1, Commands: conflicting.block.Commands}}
 			merged, executed.effects = merged.Execute(executed.block)
 			mergedBlocks = append(mergedBlocks, executed)
 		}

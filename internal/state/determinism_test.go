@@ -119,12 +119,12 @@ func TestConcurrentExecutionModifiesNeitherParentNorBlock(t *testing.T) {
 	}
 	var group sync.WaitGroup
 	for offset := range 3 {
-		// Each goroutine builds rival blocks on the same parents.
+		// Each goroutine builds conflicting blocks on the same parents.
 		group.Go(func() {
 			for index, state := range states[:len(blocks)] {
-				rival := blocks[(index+offset)%len(blocks)]
-				rival.Height = state.Height() + 1
-				state.Execute(rival)
+				conflicting := blocks[(index+offset)%len(blocks)]
+				conflicting.Height = state.Height() + 1
+				state.Execute(conflicting)
 				state.Query(deriveKey("root").Public(), &api.Query{Kind: api.QueryKind(index % 12)})
 			}
 		})

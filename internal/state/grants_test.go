@@ -107,7 +107,7 @@ func TestPrefixLimitsVolumesAndNetworks(t *testing.T) {
 	c.expectResult("team", codeApplied, "", deploy)
 }
 
-func TestContainersAndStandInsStayOnTheirOwnWorkers(t *testing.T) {
+func TestContainersAndSimulatedTasksStayOnTheirOwnWorkers(t *testing.T) {
 	c := newCluster(t)
 	c.applyOperations(buildAddWorker("plain"), buildDeploy("early", 1))
 	c.applyOperations(buildAddContainerWorker("engine"))
@@ -126,9 +126,9 @@ func TestContainersAndStandInsStayOnTheirOwnWorkers(t *testing.T) {
 	c.advanceTime(10_000)
 	require.Equal(t, int(c.getService("early").DesiredTasks), len(c.listTaskIDs(0)), "tasks of the remaining worker")
 	c.expectResult("root", codeInvalid, "has no digest", buildDeploy("web", 3))
-	standIn := buildDeploy("web", 3)
-	standIn.GetDeployService().Spec.Task.Runtime = api.Runtime_RUNTIME_STAND_IN.Enum()
-	c.expectResult("root", codeInvalid, "stand-ins cannot replace", standIn)
+	simulated := buildDeploy("web", 3)
+	simulated.GetDeployService().Spec.Task.Runtime = api.Runtime_RUNTIME_STAND_IN.Enum()
+	c.expectResult("root", codeInvalid, "stand-ins cannot replace", simulated)
 }
 
 func TestOneManagerCannotEndAHold(t *testing.T) {

@@ -57,9 +57,9 @@ func FuzzDiscardedBranchesChangeNoVersion(f *testing.F) {
 			branch := blocks[firstBlock:min(firstBlock+1+random.IntN(maxBranchLength), blockCount)]
 			group.Go(func() {
 				head := root
-				for _, rival := range branch {
-					rival.Height = head.Height() + 1
-					head, _ = executeAndEnterEpoch(head, rival)
+				for _, conflicting := range branch {
+					conflicting.Height = head.Height() + 1
+					head, _ = executeAndEnterEpoch(head, conflicting)
 				}
 			})
 			group.Go(func() { digestVersion(t, root, block) })

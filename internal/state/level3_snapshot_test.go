@@ -16,9 +16,9 @@ func (c *cluster) reportRuntime(workerName string, runtime api.Runtime) {
 	c.executeReports(&statepb.Report{FeatureLevel: 3, WorkerConditions: []*statepb.WorkerCondition{condition}}, 0, 1, 2, 3)
 }
 
-// newClusterWithStrandedTasks returns a cluster at level 2 whose worker w0 has restarted with another driver, and has not
+// newClusterWithUnpublishedTasks returns a cluster at level 2 whose worker w0 has restarted with another driver, and has not
 // confirmed the end of its containers.
-func newClusterWithStrandedTasks(t *testing.T, replicas uint32) *cluster {
+func newClusterWithUnpublishedTasks(t *testing.T, replicas uint32) *cluster {
 	c := newClusterAtLevel(t, 2)
 	deploy := buildContainerDeploy("web", replicas, nil)
 	deploy.GetDeployService().Spec.Task.Networks = []*api.NetworkAttachment{{Name: "back"}}
@@ -33,7 +33,7 @@ func TestSnapshotOpensAfterTheRaiseToLevel3HasSkippedTasks(t *testing.T) {
 		finalRuntime api.Runtime
 	}{{1, api.Runtime_RUNTIME_STAND_IN}, {20, api.Runtime_RUNTIME_STAND_IN}, {3, api.Runtime_RUNTIME_CONTAINER}, {20, api.Runtime_RUNTIME_CONTAINER}} {
 		t.Run(fmt.Sprint(test), func(t *testing.T) {
-			c := newClusterWithStrandedTasks(t, test.replicas)
+			c := newClusterWithUnpublishedTasks(t, test.replicas)
 			c.raiseToLevel3()
 			require.NotEqual(t, c.state.AssignmentsRoot(), reloadState(t, c.state).AssignmentsRoot(), "root of level 3, which is released")
 			c.reportRuntime("w0", test.finalRuntime)

@@ -42,7 +42,7 @@ func TestClassifyFollowsTheLifeOfACommand(t *testing.T) {
 	client := c.openSession("root")
 	first, second := client.buildCommand(buildDeploy("web", 1)), client.buildCommand(buildScale("web", 2))
 	client.sequence = 0
-	rival := client.buildCommand(buildDeploy("other", 1))
+	conflicting := client.buildCommand(buildDeploy("other", 1))
 	require.Equal(t, Executable, c.state.Classify(first), "first")
 	require.Equal(t, Future, c.state.Classify(second), "second")
 	require.Equal(t, Dead, c.state.Classify(c.openSession("stranger").buildCommand(buildScale("web", 1))), "command of an unknown key")
@@ -51,7 +51,7 @@ func TestClassifyFollowsTheLifeOfACommand(t *testing.T) {
 	c.executeBlock(nil, first)
 	require.Equal(t, Executed, c.state.Classify(first), "first")
 	require.Equal(t, Executable, c.state.Classify(second), "second")
-	require.Equal(t, Dead, c.state.Classify(rival), "another command with the first sequence number")
+	require.Equal(t, Dead, c.state.Classify(conflicting), "another command with the first sequence number")
 	nextSequence, _ := c.state.GetSessionProgress(first.Session)
 	require.Equal(t, uint64(2), nextSequence, "next sequence")
 

@@ -175,7 +175,7 @@ func TestTaskThatCannotBePreparedFailsWithTheCause(t *testing.T) {
 	})
 }
 
-func TestStandInDriverRefusesContainer(t *testing.T) {
+func TestDriverOfSimulatedTasksRefusesContainer(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, c *fakeCluster) {
 		c.startAgent()
 		c.commitContainers(1)

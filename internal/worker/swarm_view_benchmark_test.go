@@ -36,7 +36,7 @@ func BenchmarkCommandsBesideSwarmViews(b *testing.B) {
 			}
 			var operations []*api.Operation
 			for index := range benchmarkServiceCount {
-				operations = append(operations, deploySpec(newStandInSpec(fmt.Sprint("web", index), fmt.Sprint("network", index%networkCount), benchmarkReplicas)))
+				operations = append(operations, deploySpec(newSimulatedSpec(fmt.Sprint("web", index), fmt.Sprint("network", index%networkCount), benchmarkReplicas)))
 			}
 			for batch := range slices.Chunk(operations, 100) {
 				c.Apply(batch...)

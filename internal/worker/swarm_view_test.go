@@ -85,7 +85,7 @@ func deploySpec(spec *api.ServiceSpec) *api.Operation {
 	return &api.Operation{Kind: &api.Operation_DeployService{DeployService: &api.DeployService{Spec: spec}}}
 }
 
-func newStandInSpec(name, network string, replicas uint32) *api.ServiceSpec {
+func newSimulatedSpec(name, network string, replicas uint32) *api.ServiceSpec {
 	return &api.ServiceSpec{
 		Name: name, Replicas: &replicas, Labels: []*api.Label{{Key: "traefik.http.routers." + name + ".rule", Value: "Host(`" + name + ".example.com`)"}},
 		Task: &api.TaskSpec{Image: "nginx", Runtime: api.Runtime_RUNTIME_STAND_IN.Enum(), Networks: []*api.NetworkAttachment{{Name: network}}},
@@ -103,7 +103,7 @@ func addProxy(c *testcluster.Cluster, name, network string) (_ *viewRecorder, ta
 	w, recorder := c.AddContainerWorker(name), &viewRecorder{added: wait.NewSignal()}
 	w.Endpoints = recorder
 	w.Start()
-	spec := newStandInSpec(name, network, 1)
+	spec := newSimulatedSpec(name, network, 1)
 	spec.Task.Runtime, spec.Task.UnresolvedImage, spec.Task.Container = api.Runtime_RUNTIME_CONTAINER.Enum(), true, &api.ContainerSpec{SwarmApi: true}
 	spec.Placement = &api.Placement{Constraints: []string{"node.hostname==" + name}}
 	c.Apply(&api.Operation{Kind: &api.Operation_UpdateGrant{UpdateGrant: &api.UpdateGrant{Service: name, AddPermissions: []string{"swarm-api"}}}})
@@ -208,7 +208,7 @@ func TestFaultyManagerCannotForgeHideOrUndoARoute(t *testing.T) {
 				recorder, taskID := addProxy(c, "proxy", "public")
 				recorder.setTask(taskID)
 				for replicas := uint32(1); replicas <= certificate.ManagerCount; replicas++ {
-					c.Apply(deploySpec(newStandInSpec("web", "public", replicas)))
+					c.Apply(deploySpec(newSimulatedSpec("web", "public", replicas)))
 					ctx, cancel := context.WithTimeout(t.Context(), maxDelay)
 					require.NoError(t, wait.Until(ctx, 100*time.Millisecond, func() bool {
 						return len(lo.LastOrEmpty(recorder.listViews()).GetTasks()) == 1+int(replicas)
@@ -232,7 +232,7 @@ func TestUnchangedViewTransfersOnlyDigestsAndAgesWithoutAQuorum(t *testing.T) {
 		// The labels make the view larger than one batch.
 		var operations []*api.Operation
 		for index := range 100 {
-			spec := newStandInSpec(fmt.Sprint("web", index), "public", 2)
+			spec := newSimulatedSpec(fmt.Sprint("web", index), "public", 2)
 			spec.Labels = append(spec.Labels, &api.Label{Key: "z", Value: string(bytes.Repeat([]byte("z"), 4000))})
 			operations = append(operations, deploySpec(spec))
 		}
@@ -244,13 +244,13 @@ func TestUnchangedViewTransfersOnlyDigestsAndAgesWithoutAQuorum(t *testing.T) {
 		require.Greater(t, sentBytes.Swap(0), int64(3*workerpb.SwarmViewBatchBytes))
 
 		viewCount := len(recorder.listViews())
-		c.Apply(deploySpec(newStandInSpec("other", "private", 10)))
+		c.Apply(deploySpec(newSimulatedSpec("other", "private", 10)))
 		time.Sleep(3 * swarmapi.PollInterval)
 		require.Len(t, recorder.listViews(), viewCount)
 		require.Less(t, sentBytes.Swap(0), int64(4*certificate.ManagerCount*64))
 		require.Less(t, lo.T2(recorder.GetSwarmViewAge()).A, 2*swarmapi.PollInterval)
 
-		c.Apply(deploySpec(newStandInSpec("web0", "public", 3)))
+		c.Apply(deploySpec(newSimulatedSpec("web0", "public", 3)))
 		time.Sleep(2 * swarmapi.PollInterval)
 		require.Len(t, lo.LastOrEmpty(recorder.listViews()).GetTasks(), 202)
 		require.Less(t, sentBytes.Swap(0), int64(16<<10))
@@ -270,11 +270,11 @@ func TestWorkerReadsNoViewWithoutItsOwnGrantedTask(t *testing.T) {
 	testcluster.RunOnVirtualTime(t, func(t *testing.T, start testcluster.StartFunc) {
 		c := start(testcluster.Options{Workers: 1})
 		proxyRecorder, proxyTaskID := addProxy(c, "proxy", "public")
-		// A stand-in needs no grant for its container settings.
-		standIn, container := newStandInSpec("stand-in", "public", 1), newStandInSpec("container", "public", 1)
-		standIn.Task.Container = &api.ContainerSpec{SwarmApi: true}
+		// A simulated task needs no grant for its container settings.
+		simulated, container := newSimulatedSpec("stand-in", "public", 1), newSimulatedSpec("container", "public", 1)
+		simulated.Task.Container = &api.ContainerSpec{SwarmApi: true}
 		container.Task.Runtime, container.Task.UnresolvedImage = api.Runtime_RUNTIME_CONTAINER.Enum(), true
-		c.Apply(deploySpec(standIn), deploySpec(container))
+		c.Apply(deploySpec(simulated), deploySpec(container))
 		otherRecorder := &viewRecorder{added: wait.NewSignal()}
 		c.Workers[0].Endpoints = otherRecorder
 		c.Workers[0].Start()

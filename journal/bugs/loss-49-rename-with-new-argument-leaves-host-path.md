@@ -13,8 +13,8 @@ with a hash of the image alone. The same image binds the slot, also to a removed
 
 **Cost.** [TASK-42](task-42-transfer-rules-block-sharing.md) now also affects a service with another command.
 
-**Tests.** `TestNewestCopyOfAHostPathAttractsARenameWithANewArgument` and `TestRandomHistoriesWithNewArgumentsKeepEachVolume`. The latter showed
-the same mistake in `Claim.Attracts`, in the slot numbers and in `service move`.
+**Tests.** `TestNewestCopyOfAHostPathMatchesARenameWithANewArgument` and `TestRandomHistoriesWithNewArgumentsKeepEachVolume`. The latter showed
+the same mistake in `Claim.Matches`, in the slot numbers and in `service move`.
 
 **Later finds,** by a second tester (a model). The fix stalled an update that adds a host path to a slot with another one; such a slot is no rename
 (`TestNewestCopyOfAnAddedHostPathDelaysNoUpdate`). A removed trial with the new argument preceded the newer copy; the slot now waits for a selection

@@ -9,6 +9,6 @@ worker or stalled, and could not be rolled back.
 which takes an administrator. Until then it gets no task, and `node ls` names the command. Taking a drain for approval was rejected, because an
 operator also drains a worker that looks suspicious. A join token can still enrol a container worker.
 
-**Test.** `TestFirstContainerWorkerAmongStandInsNeedsApproval`.
+**Test.** `TestFirstContainerWorkerAmongSimulatedTasksNeedsApproval`.
 
 **Cost.** One more command when an enrolled fleet changes from stand-ins to containers.

@@ -13,8 +13,8 @@ writable file system does not count, because that can be only the agent's view.
 
 **Second fix:** No problem kept stand-ins away, and no driver checked `--secrets-dir`. From feature level 4, a problem can block stand-ins, or the tasks
 with a secret or config file. The existing scope for all containers would have kept a database without secrets from restarting whenever `/dev/shm` is full.
-The process driver reports a full or read-only disk, and a failed write of its ledger. The tests are `TestProblemBlocksStandInsOrTasksWithSecretFiles`,
-`TestFullSecretsDirectoryBlocksOnlyTasksWithSecretFiles` and `TestFullDiskOfAProcessWorkerBlocksStandIns`.
+The process driver reports a full or read-only disk, and a failed write of its ledger. The tests are `TestProblemBlocksSimulatedTasksOrTasksWithSecretFiles`,
+`TestFullSecretsDirectoryBlocksOnlyTasksWithSecretFiles` and `TestFullDiskOfAProcessWorkerBlocksSimulatedTasks`.
 
 **Cost and limits:** The docker driver reads the mount table every second, and the process driver checks its disks every 2 s. A secrets directory counts as
 full below 32 KiB, so a larger secret can fail before that.

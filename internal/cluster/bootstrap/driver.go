@@ -64,7 +64,7 @@ func findEarlierDriver(workerDirectory string) string {
 	return ProcessDriver
 }
 
-// OpenDriver opens the driver of the worker in workerDirectory. It refuses a change between containers and stand-ins
+// OpenDriver opens the driver of the worker in workerDirectory. It refuses a change between containers and simulated tasks
 // while tasks of the earlier driver run, because no agent would ever stop them.
 func OpenDriver(ctx context.Context, workerDirectory string, options DriverOptions) (_ driver.Driver, closeDriver func(context.Context) error, err error) {
 	options.Name = SelectDriver(workerDirectory, options.Name, options.AllowCommands)
@@ -87,7 +87,7 @@ func OpenDriver(ctx context.Context, workerDirectory string, options DriverOptio
 	}, nil
 }
 
-// GetEndpointConsumer returns the value of worker.Config.Endpoints for a driver. It is nil for stand-ins.
+// GetEndpointConsumer returns the value of worker.Config.Endpoints for a driver. It is nil for simulated tasks.
 func GetEndpointConsumer(tasks driver.Driver) discovery.Consumer {
 	if containers, isDocker := tasks.(*docker.Driver); isDocker {
 		return containers.GetEndpointConsumer()

@@ -13,7 +13,7 @@ import (
 type network struct {
 	self      int
 	certified roundtrip.Matrix
-	// lowest holds each manager's lowest measurements so far, which stand in for the entries that certified lacks.
+	// lowest holds each manager's lowest measurements so far, which substitute for the entries that certified lacks.
 	// They never rise, so a manager cannot be chosen for one round trip and then be held to a longer one.
 	lowest roundtrip.Measurements
 	// links is indexed by peer. The element of this manager holds the durations of its syncs.
@@ -50,7 +50,7 @@ func (l *link) addSample(sample time.Duration) {
 	l.minimum, l.high = sorted[max(sampleCount-l.totalCount, 0)], sorted[sampleCount-1-outlierCount]
 }
 
-// getMeasurement returns what stands in for the round trip from one manager to another. For its own links, this manager
+// getMeasurement returns what substitutes for the round trip from one manager to another. For its own links, this manager
 // ignores the peer's claim, which may differ from what the peer has told those who choose the leader.
 func (n *network) getMeasurement(from, to int) uint32 {
 	if to == n.self {

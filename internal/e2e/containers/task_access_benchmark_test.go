@@ -44,7 +44,7 @@ type accessBench struct {
 	dialFrom func(region int) transport.DialFunc
 }
 
-// dockerDriver lacks the methods with which tests inspect stand-ins.
+// dockerDriver lacks the methods with which tests inspect simulated tasks.
 type dockerDriver struct{ *docker.Driver }
 
 func (dockerDriver) ListRunning() []uint64 { return nil }

@@ -27,7 +27,7 @@ func listExternalNetworks(project *types.Project, services []*api.ServiceSpec) (
 func isAttached(service *api.ServiceSpec, network string) bool {
 	task := service.GetTask()
 	if len(task.GetNetworks()) == 0 && !task.IsContainer() && service.GetStack() != "" {
-		// AdaptToCluster removes the default network of stand-ins.
+		// AdaptToCluster removes the default network of simulated tasks.
 		return network == service.Stack+"_"+defaultNetwork
 	}
 	return hasAttachment(task, network)

@@ -32,7 +32,7 @@ type image struct {
 	IsStandIn  bool   `json:"is_stand_in"`
 }
 
-// splitImage accepts any text, since the image of a stand-in need not be a valid reference.
+// splitImage accepts any text, since the image of a simulated task need not be a valid reference.
 func splitImage(reference string, runtime api.Runtime) image {
 	result := image{IsStandIn: runtime == api.Runtime_RUNTIME_STAND_IN}
 	result.Repository, result.Digest, _ = strings.Cut(reference, "@")

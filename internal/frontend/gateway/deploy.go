@@ -52,7 +52,7 @@ func (g *gateway) deployService(ctx context.Context, request *http.Request) (any
 	}
 	document := describeOutcome(outcome)
 	if !runsContainers && cluster.GetFleet().GetContainerWorkers() == 0 {
-		notices = append(notices, compose.StandInNotice)
+		notices = append(notices, compose.SimulatedTaskNotice)
 	}
 	if len(notices) > 0 {
 		document["warning"] = strings.Join(notices, "\n")

@@ -103,7 +103,7 @@ func (g *gateway) followJob(ctx context.Context, wait *jobWait) (jobs.State, err
 			activeAt = time.Now()
 		case time.Since(activeAt) < g.Timeout:
 		case state != jobs.StatePending:
-			return state, fmt.Errorf("job %s has not ended in %v: %s", name, g.Timeout, jobs.StandInCause)
+			return state, fmt.Errorf("job %s has not ended in %v: %s", name, g.Timeout, jobs.SimulatedTaskCause)
 		default:
 			return state, fmt.Errorf("job %s has had no task for %v: %s", name, g.Timeout, cmp.Or(job.PendingReason, "no worker is available"))
 		}

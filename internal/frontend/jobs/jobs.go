@@ -29,8 +29,8 @@ const (
 	StateFailed   State = "failed"
 )
 
-// StandInCause explains why the wait for a job of stand-ins has a timeout, which that for containers lacks.
-const StandInCause = "a stand-in never exits unless its worker has --allow-commands"
+// SimulatedTaskCause explains why the wait for a job of simulated tasks has a timeout, which that for containers lacks.
+const SimulatedTaskCause = "a stand-in never exits unless its worker has --allow-commands"
 
 // Tracker follows one job. Its zero value is ready.
 type Tracker struct {

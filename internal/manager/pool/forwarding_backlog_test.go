@@ -28,17 +28,17 @@ func TestSearchDoesNotVisitTheForwardedBacklog(t *testing.T) {
 	require.LessOrEqual(t, visitCount, commandCount)
 }
 
-func TestRivalOfAForwardedCommandIsForwardedToo(t *testing.T) {
+func TestCommandThatConflictsWithAForwardedOneIsForwardedToo(t *testing.T) {
 	pool, chain := newPool(t)
 	now, commands := time.Now(), signCommands(chain, 0, 1, 2, 3)
 	pool.Add(commands, nil, now)
 	for range commands {
 		pool.ForwardToLeader(chain.State, 1, now, isNeverThrottled)
 	}
-	rival := chain.SignCommand(0, &api.Command{Sequence: 2, Operations: []*api.Operation{{}}})
+	conflicting := chain.SignCommand(0, &api.Command{Sequence: 2, Operations: []*api.Operation{{}}})
 	pool.remove(commands[1], now)
-	pool.Add([]*state.Command{rival}, nil, now)
-	for _, expected := range [][]*api.SignedCommand{{rival.Signed}, nil} {
+	pool.Add([]*state.Command{conflicting}, nil, now)
+	for _, expected := range [][]*api.SignedCommand{{conflicting.Signed}, nil} {
 		forwarded, _ := pool.ForwardToLeader(chain.State, 1, now, isNeverThrottled)
 		require.Equal(t, expected, forwarded)
 	}

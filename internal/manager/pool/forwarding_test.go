@@ -40,10 +40,10 @@ func TestLeaderIsTimedFromWhenItWasSentACommand(t *testing.T) {
 // Followers complain about a leader that omits a forwarded command.
 func TestClientCannotMakeTheLeaderOmitAForwardedCommand(t *testing.T) {
 	for name, buildObstacles := range map[string]func(chain *managertest.Chain) []*state.Command{
-		"a large rival": func(chain *managertest.Chain) []*state.Command {
+		"a large conflicting command": func(chain *managertest.Chain) []*state.Command {
 			return []*state.Command{signLargeCommand(chain, 1, 2*maxInlineSignerBytes)}
 		},
-		"an overdue rival": func(chain *managertest.Chain) []*state.Command {
+		"an overdue conflicting command": func(chain *managertest.Chain) []*state.Command {
 			return []*state.Command{chain.SignCommand(0, &api.Command{Sequence: 2, DeadlineAtMs: chain.State.TimeMs() + 1})}
 		},
 		"sessions with gaps": func(chain *managertest.Chain) (commands []*state.Command) {

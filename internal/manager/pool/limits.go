@@ -40,7 +40,7 @@ const (
 	// One call of ForwardToLeader examines maxSampledSessions and returns up to maxLeaderCopies commands.
 	maxSampledSessions = 256
 	maxLeaderCopies    = 3
-	// maxSkippedCopies bounds the commands that it passes in one session, after a rival has replaced an earlier one.
+	// maxSkippedCopies bounds the commands that it passes in one session, after a conflicting command has replaced an earlier one.
 	maxSkippedCopies = 16
 	// maxDisplacementTime is for how long the commands of other signers excuse a leader that gives a signer no turn.
 	maxDisplacementTime = time.Second

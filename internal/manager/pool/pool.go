@@ -191,7 +191,7 @@ func estimateMemory(command *state.Command) int {
 }
 
 func (p *Pool) insert(command *state.Command, subscriber Subscriber, now time.Time, isTimed bool) bool {
-	isContested := isTimed && p.resolveRival(command, now)
+	isContested := isTimed && p.resolveConflict(command, now)
 	size := estimateMemory(command)
 	signer := p.backlogs[command.Signer]
 	if signer == nil {

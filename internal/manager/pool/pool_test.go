@@ -128,7 +128,7 @@ func TestCommandWithAnOverlongProofIsNamedAsExecuted(t *testing.T) {
 	}
 }
 
-func TestRivalForASequenceNumberGetsNoReceipt(t *testing.T) {
+func TestConflictingCommandForASequenceNumberGetsNoReceipt(t *testing.T) {
 	pool, chain := newPool(t)
 	subscriber := &recorder{}
 	pool.Add(signCommands(chain, 0, 1), subscriber, time.Now())

@@ -14,7 +14,7 @@ import (
 	"github.com/quorate/quorate/internal/wire/peerpb"
 )
 
-// snapshotDownload collects a snapshot for which two managers vouch. One is honest, so the manifest is right, and
+// snapshotDownload collects a snapshot that two managers attest. One is honest, so the manifest is right, and
 // each chunk is verified alone: a faulty manager wastes only its own requests, and a broken stream loses one chunk.
 type snapshotDownload struct {
 	info         *snapshotInfo
@@ -27,7 +27,7 @@ func findOffer(offers []*snapshotInfo, info *snapshotInfo) bool {
 }
 
 // verifyOffers returns the offers of peer above the committed height, with proofs that hold nothing else. It stops at
-// the first invalid proof. An offer needs none, because its honest voucher knows that the checkpoint is final.
+// the first invalid proof. An offer needs none, because its honest attester knows that the checkpoint is final.
 func (n *Node) verifyOffers(peer int, offers []*peerpb.SnapshotOffer) []*snapshotInfo {
 	var verified []*snapshotInfo
 	// Rising heights keep the comparison of one peer's manifests with each other cheap.
@@ -52,14 +52,14 @@ func (n *Node) verifyOffers(peer int, offers []*peerpb.SnapshotOffer) []*snapsho
 			}
 			info.offer.Proof = &api.CheckpointProof{Ancestors: proof.Ancestors, Certificate: commit}
 		}
-		info.hasAbsentVoucher = n.hasAbsentVoucher(peer, offer)
+		info.hasAbsentAttester = n.hasAbsentAttester(peer, offer)
 		verified, previousHeight = append(verified, info), checkpoint.Height
 	}
 	return verified
 }
 
 // selectFasterOffers returns those offers of a peer that also serves blocks whose snapshot is faster than the blocks.
-// An honest voucher thus never supports a download that only a faulty one has proposed.
+// An honest attester thus never supports a download that only a faulty one has proposed.
 func (n *Node) selectFasterOffers(offers []*peerpb.SnapshotOffer) []*peerpb.SnapshotOffer {
 	minSkippedWeight := minSkippedIntervals * n.config.Tuning.SnapshotWeight
 	return slices.DeleteFunc(slices.Clone(offers), func(offer *peerpb.SnapshotOffer) bool {
@@ -75,21 +75,21 @@ func (n *Node) selectFasterOffers(offers []*peerpb.SnapshotOffer) []*peerpb.Snap
 func (n *Node) isReplacingState() bool { return n.config.ReplaceState && n.core == nil }
 
 func (n *Node) shouldDownload(info *snapshotInfo) bool {
-	voucherCount := 0
-	if info.hasAbsentVoucher || !n.isReplacingState() && n.journal.hasManifest(info.offer.Manifest) {
-		voucherCount++
+	attesterCount := 0
+	if info.hasAbsentAttester || !n.isReplacingState() && n.journal.hasManifest(info.offer.Manifest) {
+		attesterCount++
 	}
 	for peer := range certificate.ManagerCount {
 		if findOffer(n.peers[peer].source.offers, info) {
-			voucherCount++
+			attesterCount++
 		}
 	}
-	return voucherCount >= certificate.Witnesses && info.countChunks() > 0 && info.checkpoint.Height > n.getCommittedHeight()
+	return attesterCount >= certificate.Witnesses && info.countChunks() > 0 && info.checkpoint.Height > n.getCommittedHeight()
 }
 
 // selectDownload gives source the best download that it can serve, and reports whether there is one. Each peer has its
 // own, because the only peer that offers a snapshot may withhold it. The choice is made anew for each chunk, so that a
-// faulty peer does not bind the others to an old snapshot by vouching for it first.
+// faulty peer does not bind the others to an old snapshot by attesting it first.
 func (n *Node) selectDownload(source *syncSource) bool {
 	var best *snapshotDownload
 	for _, info := range source.offers {

@@ -38,7 +38,7 @@ type signingJournal struct {
 	// rejoinEpoch is the newest epoch in which the manager may have sent signatures that the journal lacks, or 0.
 	// It has signed nothing in a later epoch, so a reconfiguration ends a rejoin too.
 	rejoinEpoch uint64
-	// manifests describe the snapshots for which the manager can vouch without its data.
+	// manifests describe the snapshots that the manager can attest without its data.
 	manifests []*peerpb.SnapshotManifest
 	// manifestHeights are their heights, and syncedManifestHeights those at syncedSequence. The elements are immutable.
 	manifestHeights, syncedManifestHeights []uint64
@@ -99,7 +99,7 @@ func (j *signingJournal) isOtherManager(name string) bool {
 // resetFile replaces the journal with one that holds the restored content.
 func (j *signingJournal) resetFile(fs vfs.FS, keyDirectory string) (err error) {
 	j.appendPending(&peerpb.JournalRecord{Blocks: j.restoredBlocks, Signing: j.restoredRecords})
-	j.appendVouchers()
+	j.appendAttesters()
 	j.file, err = storage.ResetJournal(fs, GetJournalPath(keyDirectory), j.takePending())
 	return err
 }
@@ -109,8 +109,8 @@ func (j *signingJournal) appendPending(part *peerpb.JournalRecord) {
 	j.pending = api.AppendEncoded(j.pending, part)
 }
 
-// appendVouchers repeats all manifests and their signatures in the next record.
-func (j *signingJournal) appendVouchers() {
+// appendAttesters repeats all manifests and their signatures in the next record.
+func (j *signingJournal) appendAttesters() {
 	j.appendPending(&peerpb.JournalRecord{Snapshots: j.manifests, ManifestSignatures: lo.Compact(j.peerSignatures[:])})
 }
 
@@ -207,7 +207,7 @@ func (n *Node) restoreSignatures() {
 func (n *Node) appendSummary() {
 	blocks, summary := n.core.Summarize()
 	n.journal.appendPending(&peerpb.JournalRecord{Blocks: blocks, Signing: []*peerpb.SigningRecord{summary}})
-	n.journal.appendVouchers()
+	n.journal.appendAttesters()
 	n.journal.mustWrite = true
 }
 

@@ -8,7 +8,7 @@ import (
 )
 
 // Tuning holds the values that simulations and tests reduce. All managers of a cluster need the same SnapshotWeight
-// and ChunkBytes, or they cannot vouch for each other's snapshots.
+// and ChunkBytes, or they cannot attest each other's snapshots.
 type Tuning struct {
 	// MaxTimeout caps the view timeout, and MaxTerm the time for which a manager leads.
 	MaxTimeout, MaxTerm time.Duration
@@ -44,7 +44,7 @@ const (
 	// summaries are a small part of what is written.
 	journalAmplification  = 16
 	maxJournalGrowthBytes = 32 << 20
-	// journaledManifests is the number of its newest snapshots for which a manager can vouch after a loss of its data.
+	// journaledManifests is the number of its newest snapshots that a manager can attest after a loss of its data.
 	// The log is kept from the oldest of them.
 	journaledManifests = 4
 

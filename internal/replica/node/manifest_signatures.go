@@ -12,7 +12,7 @@ import (
 	"github.com/quorate/quorate/internal/wire/peerpb"
 )
 
-// A signature of a manifest lets a manager vouch for a snapshot after its host is lost. Each manager sends each peer
+// A signature of a manifest lets a manager attest a snapshot after its host is lost. Each manager sends each peer
 // one for their newest common snapshot. The peer journals it without verifying it, and attaches it to its offer.
 
 // hashManifest returns the message of certificate.DomainManifest.
@@ -86,9 +86,9 @@ func (n *Node) isAbsent(peer int) bool {
 	return !absentSince.IsZero() && n.now.Sub(absentSince) >= delay
 }
 
-// hasAbsentVoucher reports whether a third manager has signed the offer of peer in this epoch. That counts only while
+// hasAbsentAttester reports whether a third manager has signed the offer of peer in this epoch. That counts only while
 // the signer is absent, because a faulty peer could otherwise impose the download of an old snapshot.
-func (n *Node) hasAbsentVoucher(peer int, offer *peerpb.SnapshotOffer) bool {
+func (n *Node) hasAbsentAttester(peer int, offer *peerpb.SnapshotOffer) bool {
 	if n.isReplacingState() || len(offer.Signatures) >= certificate.ManagerCount || n.now.Before(n.peers[peer].source.signaturesIgnoredUntil) {
 		return false
 	}

@@ -18,7 +18,7 @@ type snapshotTask struct {
 	state         consensus.OpaqueState
 	retainedCount int
 	// logSync precedes the snapshot, which must not outlive the blocks below it in a power loss. If this is the only
-	// honest manager that has them, a peer cannot use the snapshot instead, because that needs two vouchers.
+	// honest manager that has them, a peer cannot use the snapshot instead, because that needs two attesters.
 	logSync syncTicket
 }
 
@@ -50,7 +50,7 @@ func (n *Node) scheduleSnapshotForStalledPeer(client *syncClient) {
 		client.offeredHeight, client.offeredAt = height, n.now
 	} else if height > store.getNewestHeight() && store.queued == nil && !store.isWriting && n.now.Sub(client.offeredAt) >= stalledPeerDelay {
 		client.offeredAt = n.now
-		// A peer may be able to vouch for an older snapshot, so this one displaces none.
+		// A peer may be able to attest an older snapshot, so this one displaces none.
 		n.queueSnapshot(maxOffers)
 	}
 }
@@ -81,7 +81,7 @@ func (n *Node) startSnapshotJob() {
 	n.runInBackground(func() func() {
 		writeState := func(w io.Writer) error { return n.config.Application.WriteSnapshot(task.state, w) }
 		err := store.writeFile(task.info.checkpoint.Height, task.info.offer, writeState)
-		// The manager goes on voting without the file, so it must be able to vouch for a peer's copy.
+		// The manager goes on voting without the file, so it must be able to attest a peer's copy.
 		hasManifest := err == nil || completeManifest(task.info.offer.Manifest, io.Discard, writeState) == nil
 		return func() {
 			if hasManifest {
@@ -107,11 +107,11 @@ func (n *Node) addSnapshot(info *snapshotInfo, retainedCount int) {
 		store.stored = slices.Insert(store.stored, index, info)
 	}
 	n.journal.storeManifest(info.offer.Manifest)
-	vouchedHeights := slices.DeleteFunc(n.listVouchedHeights(), n.exceedsPinLimit)
-	pinnedHeights := append(slices.DeleteFunc(n.listPinnedHeights(), n.exceedsPinLimit), vouchedHeights...)
+	attestedHeights := slices.DeleteFunc(n.listAttestedHeights(), n.exceedsPinLimit)
+	pinnedHeights := append(slices.DeleteFunc(n.listPinnedHeights(), n.exceedsPinLimit), attestedHeights...)
 	// A start falls back to the older snapshot if the newer one is damaged, and then needs the log after it.
 	fallback := store.stored[max(len(store.stored)-retainedSnapshots, 0)]
-	retainedHeight := slices.Min(append(vouchedHeights, n.journal.getOldestManifestHeight(), fallback.checkpoint.Height))
+	retainedHeight := slices.Min(append(attestedHeights, n.journal.getOldestManifestHeight(), fallback.checkpoint.Height))
 	n.log.retainedBytes = sumSizes(n.log.listFinalAbove(retainedHeight))
 	n.compactLog(slices.Min(append(pinnedHeights, retainedHeight)))
 	for index := len(store.stored) - retainedCount - 1; index >= 0; index-- {

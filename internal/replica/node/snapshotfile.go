@@ -34,8 +34,8 @@ const (
 type snapshotInfo struct {
 	offer      *peerpb.SnapshotOffer
 	checkpoint certificate.Checkpoint
-	// hasAbsentVoucher is set for a peer's offer with the valid signature of a third manager.
-	hasAbsentVoucher bool
+	// hasAbsentAttester is set for a peer's offer with the valid signature of a third manager.
+	hasAbsentAttester bool
 }
 
 func (s *snapshotInfo) countChunks() uint64 {

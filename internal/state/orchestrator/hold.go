@@ -131,7 +131,7 @@ func (c *rolloutController) holdBesidePredecessor(s *store.Service, number uint3
 	return w != nil
 }
 
-// startSuccessor is taskController.startTask for a slot that has had a task. A stand-in has nothing to prepare, so
+// startSuccessor is taskController.startTask for a slot that has had a task. A simulated task has nothing to prepare, so
 // its hold ends at once.
 func (c *rolloutController) startSuccessor(s *store.Service, number uint32, next store.Slot, workerIndex uint32) {
 	if c.tasks.awaitLastTask(s, number, next, workerIndex) {

@@ -55,11 +55,11 @@ func (c *taskController) isRunningJob(t *store.Task) bool {
 // mayFinishJob reports whether t, which may be nil, is a running job that no other task replaces. Under the condition
 // on-failure, a worker that cannot run t loses it like any other task.
 func (c *taskController) mayFinishJob(t *store.Task) bool {
-	return c.isRunningJob(t) && (c.store.RunsJobAtMostOnce(c.store.FindService(t.Template.ServiceID)) || c.store.IsRestoredJobTask(t) || !c.isStranded(t))
+	return c.isRunningJob(t) && (c.store.RunsJobAtMostOnce(c.store.FindService(t.Template.ServiceID)) || c.store.IsRestoredJobTask(t) || !c.hasUnavailableWorker(t))
 }
 
-// isStranded reports whether the worker of t is evicted, or cannot start t.
-func (c *taskController) isStranded(t *store.Task) bool {
+// hasUnavailableWorker reports whether the worker of t is evicted, or cannot start t.
+func (c *taskController) hasUnavailableWorker(t *store.Task) bool {
 	w := c.store.GetWorkerOf(t.ID)
 	return w.Evicted || c.store.IsBypassed(w) && !t.Started
 }
@@ -79,7 +79,7 @@ func (c *taskController) mustLeaveWorker(s *store.Service, w *store.Worker, t *s
 	if !s.IsGlobal() && c.store.UsesData(t) && (isPinned(c.store, t) || !w.CanAct()) {
 		return false
 	}
-	return w.IsDraining() || c.isStranded(t) || !s.Config.Placement.Admits(w.Terms)
+	return w.IsDraining() || c.hasUnavailableWorker(t) || !s.Config.Placement.Admits(w.Terms)
 }
 
 // reconcileJob sets or clears the drain deadline of t, for which mayFinishJob holds, and interrupts t once that has

@@ -58,7 +58,7 @@ func (level3OrchestratorRules) hasEndedInEviction(*store.Service, store.Slot) bo
 
 type level3RevisionRules struct{ level4RevisionRules }
 
-// changesEligibleWorkers ignores a change between stand-ins and containers.
+// changesEligibleWorkers ignores a change between simulated tasks and containers.
 func (level3RevisionRules) changesEligibleWorkers(previous *store.ServiceConfig, nextSpec *api.ServiceSpec) bool {
 	return !store.RestrictsEqually(nextSpec, previous.Spec)
 }

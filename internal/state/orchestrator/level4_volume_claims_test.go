@@ -155,7 +155,7 @@ func TestBackupAndJobFindTheVolumeOfARunningService(t *testing.T) {
 	}
 }
 
-func TestHostPathOfARemovedServiceAttractsOnlyItsSuccessor(t *testing.T) {
+func TestHostPathOfARemovedServiceMatchesOnlyItsSuccessor(t *testing.T) {
 	s := newDatabaseSimulation(t, bindMount)
 	s.removeServiceAndSettle("db")
 	s.deployAndSettle(makeNamedSpec("successor", bindMount))

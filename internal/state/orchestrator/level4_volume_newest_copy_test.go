@@ -24,7 +24,7 @@ func (s *simulation) completeJob(job *api.ServiceSpec) {
 	}
 }
 
-func TestNewestCopyOfAHostPathAttractsARenameWithANewArgument(t *testing.T) {
+func TestNewestCopyOfAHostPathMatchesARenameWithANewArgument(t *testing.T) {
 	for _, isWorkerRemoved := range []bool{false, true} {
 		s := newLevel4Simulation(t, 3)
 		s.completeJob(makeGlobalJobSpec(bindMount))

@@ -136,7 +136,7 @@ func TestWriterOfASharedVolumeMovesAfterItsStopIsConfirmed(t *testing.T) {
 	s.requirePlacement("1@1")
 }
 
-func TestStatedOrderHoldsForTheDrainOfStandIns(t *testing.T) {
+func TestStatedOrderHoldsForTheDrainOfSimulatedTasks(t *testing.T) {
 	s, service := newRegionalSimulation(pinLevel4(t), 2), makeServiceSpec("db", "v1", 1)
 	service.Update = &api.UpdatePolicy{StopFirst: true}
 	s.deployService(service)

@@ -80,7 +80,7 @@ func (c currentRevisionRules) replaceConfig(s *store.Service, next *store.Servic
 			next.Fallback = replaced
 		}
 		if nextSpec.GetTask().IsContainer() && !next.Fallback.GetSpec().GetTask().IsContainer() {
-			// A stand-in never replaces a container.
+			// A simulated task never replaces a container.
 			next.Fallback = nil
 		}
 		next.Retained, s.Proven, s.LastFailure, s.FailureEvent = listRetainedRevisions(c.store, s), false, "", store.FailureEvent{}

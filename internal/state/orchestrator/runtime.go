@@ -7,7 +7,7 @@ import (
 	"github.com/quorate/quorate/internal/state/store"
 )
 
-// selectRuntime decides whether the tasks of next are containers or stand-ins. existing may be nil.
+// selectRuntime decides whether the tasks of next are containers or simulated tasks. existing may be nil.
 func (o *Orchestrator) selectRuntime(existing *store.Service, next *api.ServiceSpec) error {
 	var current *api.TaskSpec
 	if existing != nil {

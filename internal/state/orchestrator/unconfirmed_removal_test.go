@@ -112,7 +112,7 @@ func TestRevisionStaysProvenAfterAnUnconfirmedRemoval(t *testing.T) {
 	s.requireRolloutState(stateRolledBack)
 }
 
-func TestNewestCopyOfAHostPathAttractsARenameAfterAnUnconfirmedRemoval(t *testing.T) {
+func TestNewestCopyOfAHostPathMatchesARenameAfterAnUnconfirmedRemoval(t *testing.T) {
 	s := newLevel4Simulation(t, 3)
 	s.completeJob(makeGlobalJobSpec(bindMount))
 	s.removeServiceAndSettle("job")

@@ -209,7 +209,7 @@ func (o objectRules) runRestoreStep(step byte, position string) (next string, fo
 }
 
 // relocateCopy moves a copy of the raise to the store that has reported it, if its worker was removed before the cluster learned the
-// key of its store. Its instances become lost, because only the reporting worker vouches for that. It reports whether it has moved the copy.
+// key of its store. Its instances become lost, because only the reporting worker attests that. It reports whether it has moved the copy.
 func (o objectRules) relocateCopy(reported *statepb.ReportedMarkerRecord) bool {
 	catalog := &o.store.Catalog
 	c := catalog.GetCopy(reported.CopyId)

@@ -7,7 +7,7 @@ import (
 	"github.com/quorate/quorate/internal/wire/statepb"
 )
 
-func TestProblemBlocksStandInsOrTasksWithSecretFiles(t *testing.T) {
+func TestProblemBlocksSimulatedTasksOrTasksWithSecretFiles(t *testing.T) {
 	for problem, expectedCount := range map[*api.WorkerProblem]uint32{{BlocksStandIns: true}: 0, {BlocksSecretFiles: true}: 1} {
 		s := newRegionalSimulation(t, 1)
 		s.checked = false

@@ -37,7 +37,7 @@ func TestTimeWithoutTheReportsOfAQuorumEvictsNoWorker(t *testing.T) {
 	}
 }
 
-func TestFirstContainerWorkerAmongStandInsNeedsApproval(t *testing.T) {
+func TestFirstContainerWorkerAmongSimulatedTasksNeedsApproval(t *testing.T) {
 	s, service := newRegionalSimulation(t, 2), makeServiceSpec("web", "v1", 2)
 	condition := &statepb.WorkerCondition{Runtime: api.Runtime_RUNTIME_CONTAINER.Enum()}
 	s.setCondition(condition)

@@ -230,7 +230,7 @@ func (sc *Scheduler) listRenamedCopies(r *store.ParsedRevision, mount *store.Vol
 // job or the reader that was placed before it. Two running writers are not drawn together: they may be two databases.
 func (sc *Scheduler) followsClaim(r *store.ParsedRevision, mount *store.VolumeMount, claim *store.Claim) bool {
 	switch {
-	case !claim.Attracts(r.Template) || (claim.IsShared() && sc.store.FindClaimedWorker(claim) == nil):
+	case !claim.Matches(r.Template) || (claim.IsShared() && sc.store.FindClaimedWorker(claim) == nil):
 		return false
 	case mount.IsBind && sc.store.KeepsVolume(claim) && sc.store.FindService(claim.ServiceId).GetSlot(claim.Slot) == nil:
 		// A service that only has fewer slots than before passes no host path on, except from a lower slot to its own first one.

@@ -170,7 +170,7 @@ func measureShare(amount, deficit store.Amount) (share int64) {
 }
 
 // takesLastReadyTask reports whether a service with the priority normal would have no ready task without candidate and the victims.
-// Until a promotion, canaries do not stand in for the tasks of the oldest revision, because their spec may yet fail.
+// Until a promotion, canaries do not substitute for the tasks of the oldest revision, because their spec may yet fail.
 func (p *PreemptionPlan) takesLastReadyTask(candidate Victim) bool {
 	if candidate.rank != store.RankNormal || !candidate.Task.IsServing() {
 		return false

@@ -82,7 +82,7 @@ func NormalizeProblem(problem *api.WorkerProblem) *api.WorkerProblem {
 }
 
 // GetBlockingScope returns the narrowest scope of a problem that keeps task off a worker. It is
-// PROBLEM_SCOPE_UNSPECIFIED for a stand-in, which no scope includes.
+// PROBLEM_SCOPE_UNSPECIFIED for a simulated task, which no scope includes.
 func GetBlockingScope(task *api.TaskSpec) api.ProblemScope {
 	hasIngressPort := false
 	for _, port := range task.GetPorts() {

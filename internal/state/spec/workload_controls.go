@@ -87,7 +87,7 @@ func normalizePriorityPermission(permission string) (string, error) {
 	return permission, nil
 }
 
-// ListMissingServicePermissions returns the permissions that service needs apart from its task spec, also for stand-ins, and
+// ListMissingServicePermissions returns the permissions that service needs apart from its task spec, also for simulated tasks, and
 // that granted lacks. service may be nil.
 func ListMissingServicePermissions(service *api.ServiceSpec, granted []string) []string {
 	if service.GetPriority() == api.Priority_PRIORITY_HIGH && !slices.Contains(granted, permissionHighPriority) {

@@ -69,28 +69,28 @@ func (st *Store) MatchLevel3Directory(expectedRoot certificate.Hash) *Store {
 // have been unchanged for longest on workers without the container runtime. A worker that has returned to that runtime
 // may still have stopping ones.
 func (st *Store) listSkippedTaskSets() iter.Seq[[]*Task] {
-	var stranded, stopping []*Task
+	var unpublished, stopping []*Task
 	for _, w := range st.Workers.Ascend(0) {
 		for t := range w.Tasks.All() {
 			switch {
 			case !t.Template.hasEndpoint || t.Address == 0:
 			case !runsContainers(w.Spec):
-				stranded = append(stranded, t)
+				unpublished = append(unpublished, t)
 			case t.IsStopping():
 				stopping = append(stopping, t)
 			}
 		}
 	}
-	for _, tasks := range [][]*Task{stranded, stopping} {
+	for _, tasks := range [][]*Task{unpublished, stopping} {
 		slices.SortStableFunc(tasks, func(left, right *Task) int { return cmp.Compare(left.UpdatedAtMs, right.UpdatedAtMs) })
 	}
 	return func(yield func([]*Task) bool) {
-		for count := len(stranded); count > 0; count-- {
-			if !yield(stranded[:count]) {
+		for count := len(unpublished); count > 0; count-- {
+			if !yield(unpublished[:count]) {
 				return
 			}
 		}
-		candidates := slices.Concat(stranded, stopping)
+		candidates := slices.Concat(unpublished, stopping)
 		candidates = candidates[:min(len(candidates), maxCombinedCandidates)]
 		for mask := 1; mask < 1<<len(candidates); mask++ {
 			var subset []*Task
@@ -106,11 +106,11 @@ func (st *Store) listSkippedTaskSets() iter.Seq[[]*Task] {
 		for count := len(stopping); count > 0; count-- {
 			// Tasks that changed in one block count together, which bounds the trials during a large scale-down.
 			isBoundary := count == len(stopping) || stopping[count].UpdatedAtMs != stopping[count-1].UpdatedAtMs
-			if isBoundary && !yield(slices.Concat(stranded, stopping[:count])) {
+			if isBoundary && !yield(slices.Concat(unpublished, stopping[:count])) {
 				return
 			}
 		}
-		listTaskSetsByWorker(slices.Concat(stranded, stopping))(yield)
+		listTaskSetsByWorker(slices.Concat(unpublished, stopping))(yield)
 	}
 }
 

@@ -106,9 +106,9 @@ func (c *Claim) IsCurrent() bool {
 	return !c.IsContested && (c.TakeoverSequence == 0 || c.TakeoverSequence == TakeoverByJob)
 }
 
-// Attracts reports whether c can still decide the worker of a task of template. After a takeover it does so only for the
+// Matches reports whether c can still decide the worker of a task of template. After a takeover it does so only for the
 // services that existed then, such as those of the same deploy, and for the return of its own image.
-func (c *Claim) Attracts(template *Template) bool {
+func (c *Claim) Matches(template *Template) bool {
 	return c.TakeoverSequence == 0 || template.ServiceID>>ServiceIndexBits <= c.TakeoverSequence || c.HasImageOf(template)
 }
 
@@ -124,7 +124,7 @@ func (c *Claim) HasImageOf(template *Template) bool {
 }
 
 // TakeoverOfExistingService is the TakeoverSequence of a claim whose service still existed. That service may yet be renamed, so
-// the claim attracts all later ones.
+// the claim matches all later ones.
 const TakeoverOfExistingService = math.MaxUint64
 
 // TakeoverByOtherDeploy replaces TakeoverOfExistingService if no service that has used the volume was created with the claim's.
@@ -472,7 +472,7 @@ func (st *Store) SeekClaimedSlot(r *ParsedRevision, first uint32) (number uint32
 		var eligible, inherited []*Claim
 		for other := range listFirstClaims(index, mount.patternID) {
 			c := seekClaim(index, prefix+other.Owner.makeKey(), prefix+other.Owner.makeSlotKey(first))
-			if c != nil && !c.Attracts(template) {
+			if c != nil && !c.Matches(template) {
 				c = st.findRenumberedClaim(c)
 			}
 			if c == nil || !c.mayNumberSlots(template, &mount) {

@@ -31,7 +31,7 @@ func (c *Claim) spansLowerSlot(number uint32) bool {
 
 // mayNumberSlots reports whether a replica of template may take its slot number from c, a claim on the volume of mount.
 func (c *Claim) mayNumberSlots(template *Template, mount *VolumeMount) bool {
-	return !c.Owner.IsGlobal && !c.IsJob && (c.IsWriter || !mount.IsWritable) && c.Attracts(template)
+	return !c.Owner.IsGlobal && !c.IsJob && (c.IsWriter || !mount.IsWritable) && c.Matches(template)
 }
 
 func (st *Store) mayMountCopy(r *ParsedRevision, c *Claim) bool {

@@ -34,7 +34,7 @@ func (st *Store) makeWaitKey(r *ParsedRevision, hasSeveralRevisions bool) string
 		return string(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(append(key, 0), r.Template.ServiceID), r.Number))
 	}
 	for _, constraint := range r.Placement.Constraints {
-		// A key without the runtime is a stand-in's, so that the keys sort as they did before there were runtimes.
+		// A key without the runtime is a simulated task's, so that the keys sort as they did before there were runtimes.
 		if constraint.Term != spec.ContainerTerm || !constraint.Negated {
 			key = append(append(key, '\n', byte(CountIf(constraint.Negated))), constraint.Term...)
 		}

@@ -60,7 +60,7 @@ var unapprovedRuntimeProblem = &api.WorkerProblem{
 		"'node update --label-add " + runtimeLabel + "=container' approves that",
 }
 
-// needsRuntimeApproval reports whether condition would make w the first container worker of a fleet of stand-in workers,
+// needsRuntimeApproval reports whether condition would make w the first container worker of a fleet that runs simulated tasks,
 // without an administrator's approval. Each later deploy would turn its service into containers, for good.
 func (st currentRules) needsRuntimeApproval(w *Worker, condition *statepb.WorkerCondition) bool {
 	isFirst := condition.GetRuntime() == api.Runtime_RUNTIME_CONTAINER && st.Workers.Len() > 1 && st.WorkerSets.CountContainerWorkers() == 0

@@ -219,10 +219,10 @@ var leadershipBugs = []plantedBug{
 		test:        "internal/verify/lab/virtual TestFalseClaimOfALagBuildsNoQueue",
 	},
 	{
-		name: "policy: an expiring rival displaces a forwarded command", file: "internal/manager/pool/rival.go",
-		original:    "rival.isContested = true",
+		name: "policy: an expiring conflicting command displaces a forwarded command", file: "internal/manager/pool/conflict.go",
+		original:    "conflicting.isContested = true",
 		replacement: "",
-		test:        "internal/manager/pool TestLeaderProposesAForwardedCommandWhoseRivalExpires",
+		test:        "internal/manager/pool TestLeaderProposesAForwardedCommandWhoseConflictingCommandExpires",
 	},
 	{
 		name: "policy: colluding keys excuse any delay", file: "internal/manager/pool/displacement.go",

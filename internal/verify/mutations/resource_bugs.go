@@ -8,9 +8,9 @@ const (
 
 var resourceBugs = []plantedBug{
 	{
-		name: "the vouchers share one budget", file: "internal/consensus/pending.go",
-		original:    "p.exhausted |= voucher",
-		replacement: "p.exhausted = voucherSet(AllManagers)",
+		name: "the attesters share one budget", file: "internal/consensus/pending.go",
+		original:    "p.exhausted |= attester",
+		replacement: "p.exhausted = attesterSet(AllManagers)",
 		test:        composedSchedules, tags: smallLimits,
 	},
 	{
@@ -33,22 +33,22 @@ var resourceBugs = []plantedBug{
 	},
 	{
 		name: "the proposals of a past view are dropped at once", file: "internal/consensus/pending.go",
-		original:    "vouchers &^= p.pastOneWindow",
-		replacement: "vouchers = 0",
+		original:    "attesters &^= p.pastOneWindow",
+		replacement: "attesters = 0",
 		test:        composedSchedules, tags: smallLimits,
 	},
 	{
 		name: "each received block costs an index of all held ones", file: "internal/consensus/receive_block.go",
-		original: "\tvouchers := c.pending.filterSolvent(childVouchers)\n",
-		replacement: "\tvouchers := c.pending.filterSolvent(childVouchers)\n\tindex := map[certificate.Hash]bool{}\n" +
+		original: "\tattesters := c.pending.filterSolvent(childAttesters)\n",
+		replacement: "\tattesters := c.pending.filterSolvent(childAttesters)\n\tindex := map[certificate.Hash]bool{}\n" +
 			"\tfor hash := range c.blocks {\n\t\tindex[hash] = true\n\t}\n",
 		test: "internal/verify/simulation TestWorkForEachPeerInComposedSchedules", tags: smallLimits,
 	},
 	{
-		name: "a voucher has no budget", file: "internal/consensus/pending.go",
-		original:    "vouchers &^ p.exhausted",
-		replacement: "vouchers",
-		test:        "internal/consensus TestFillerCostsOnlyTheBudgetOfItsVoucher",
+		name: "an attester has no budget", file: "internal/consensus/pending.go",
+		original:    "attesters &^ p.exhausted",
+		replacement: "attesters",
+		test:        "internal/consensus TestFillerCostsOnlyTheBudgetOfItsAttester",
 	},
 	{
 		name: "a wrong guess of the missing ancestors is repeated", file: "internal/consensus/fetch.go",

@@ -130,7 +130,7 @@ func TestStarvedManagerStillCommitsAndServesReads(t *testing.T) {
 }
 
 // The transfer takes longer than the peers would retain the snapshot and the log behind it. Simulated time and a
-// slower link stand in for a snapshot of hundreds of MiB.
+// slower link substitute for a snapshot of hundreds of MiB.
 func TestSlowSnapshotTransferCompletesWithoutStallingCommits(t *testing.T) {
 	s := newScenario(t, 64<<10)
 	s.tuning.SnapshotWeight, s.tuning.ChunkBytes, s.tuning.SegmentBytes = 2<<10, 1<<10, 1

@@ -65,7 +65,7 @@ func TestLostDataDirectoriesHealWhileOneHonestManagerHasTheData(t *testing.T) {
 	}
 }
 
-// A was down while the others took their snapshots. B vouches for its own, and is then A's second voucher.
+// A was down while the others took their snapshots. B attests its own, and is then A's second attester.
 func TestLaggingManagerCatchesUpBesideAWipedOne(t *testing.T) {
 	s := startWithSnapshots(t)
 	s.cutPower(managerA)
@@ -103,7 +103,7 @@ func TestStalledManagerGetsASnapshotFromPeersThatHaveNoneInCommon(t *testing.T) 
 	s.requireLiveness()
 }
 
-// A vouches for a snapshot that only Z still offers.
+// A attests a snapshot that only Z still offers.
 func TestWithheldSnapshotDoesNotDelayAWipedManager(t *testing.T) {
 	s := startWithSnapshots(t)
 	var oldOffers *peerpb.PeerMessage
@@ -211,7 +211,7 @@ func TestDivergedManagerKeepsItsSnapshotsUntilItHasAReplacement(t *testing.T) {
 	s.setPartitioned(true, managerA, managerB, managerC)
 	diverged.startProcess(true)
 	if s.runFor(livenessBound); !before.isKeptOn(diverged.disk) {
-		t.Fatal("the data directory has changed although only one peer vouches for a snapshot")
+		t.Fatal("the data directory has changed although only one peer attests a snapshot")
 	}
 	s.healFaults()
 	s.requireLiveness()

@@ -25,7 +25,7 @@ const (
 // DirectoryEndpoint is a task that has become ready or, from feature level 3, any container that is not held.
 type DirectoryEndpoint struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// 0 for a stand-in, which gets no traffic.
+	// 0 for a simulated task, which gets no traffic.
 	Address uint32 `protobuf:"fixed32,1,opt,name=address,proto3" json:"address,omitempty"`
 	// The task is stopping or its worker is down, so it gets new connections only if its service has no other endpoint.
 	IsFallback bool `protobuf:"varint,2,opt,name=is_fallback,json=isFallback,proto3" json:"is_fallback,omitempty"`

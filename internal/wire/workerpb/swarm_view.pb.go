@@ -379,7 +379,7 @@ type SwarmTask struct {
 	TemplateIndex uint32 `protobuf:"varint,3,opt,name=template_index,json=templateIndex,proto3" json:"template_index,omitempty"`
 	Slot          uint32 `protobuf:"varint,4,opt,name=slot,proto3" json:"slot,omitempty"`
 	WorkerIndex   uint32 `protobuf:"varint,5,opt,name=worker_index,json=workerIndex,proto3" json:"worker_index,omitempty"`
-	// 0 for a stand-in.
+	// 0 for a simulated task.
 	Address       uint32        `protobuf:"fixed32,6,opt,name=address,proto3" json:"address,omitempty"`
 	State         api.TaskState `protobuf:"varint,7,opt,name=state,proto3,enum=quorate.v1.TaskState" json:"state,omitempty"`
 	unknownFields protoimpl.UnknownFields

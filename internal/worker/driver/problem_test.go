@@ -28,7 +28,7 @@ func TestFullSecretsDirectoryBlocksOnlyTasksWithSecretFiles(t *testing.T) {
 	}
 }
 
-func TestFullDiskOfAProcessWorkerBlocksStandIns(t *testing.T) {
+func TestFullDiskOfAProcessWorkerBlocksSimulatedTasks(t *testing.T) {
 	dockertest.RequireIsolation(t)
 	f := newProcessFixture(t)
 	mountSmallDisk(t, f.directory, "16m")

@@ -35,7 +35,7 @@ func describeJob(tracker *jobs.Tracker, job *api.ServiceInfo) (observation, erro
 	case job.RestartingTasks > 0:
 		current.cause = "restarting after " + job.LastFailure
 	case state == jobs.StateRunning && !current.isJobActive:
-		current.cause = jobs.StandInCause
+		current.cause = jobs.SimulatedTaskCause
 	case state != jobs.StatePending:
 	case job.PendingTasks > 0:
 		current.cause, current.isBlocked = output.DescribePending(job), !job.AwaitsStoppingTasks && !job.AwaitsPreemption

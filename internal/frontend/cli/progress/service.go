@@ -109,7 +109,7 @@ func observeService(conn *app.Connection, name string, goal serviceGoal, isJob b
 		if goal.isSupersededBy(service, first) {
 			return observation{}, fmt.Errorf("another command has replaced revision %d of service %s by revision %d", first.Revision, name, service.Revision)
 		}
-		// A stand-in without a command has nothing to complete.
+		// A simulated task without a command has nothing to complete.
 		if (isJob || service.Spec.GetJob()) && service.Spec.GetTask().RunsCode() && goal != goalRebalance {
 			return describeJob(&job, service)
 		}

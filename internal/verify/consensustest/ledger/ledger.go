@@ -50,7 +50,7 @@ type pendingCommand struct {
 type Ledger struct {
 	// IsLevel3 and IsLevel4 select the rules of that feature level.
 	IsLevel3, IsLevel4 bool
-	// RoundTrips stands in for the certified round trips. It must not change while the Ledger is in use.
+	// RoundTrips substitutes for the certified round trips. It must not change while the Ledger is in use.
 	RoundTrips roundtrip.Matrix
 
 	// SnapshotPadding is the number of filler bytes in a snapshot.

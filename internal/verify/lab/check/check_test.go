@@ -50,7 +50,7 @@ func TestEachRuleFailsOnACorruptedHistory(t *testing.T) {
 		{"forged start", RuleUncertified, func(f *fixture) { f.addWorkerEvent(400, history.WorkerEvent{Started: 9}) }},
 		{"start of another worker's task", RuleUncertified, func(f *fixture) { f.addWorkerEvent(400, history.WorkerEvent{Worker: 1, Started: 3}) }},
 		{"forged stop", RuleUncertified, func(f *fixture) { f.addWorkerEvent(400, history.WorkerEvent{Stopped: 1}) }},
-		{"start that one manager vouches for", RuleUncertified, func(f *fixture) {
+		{"start that one manager attests", RuleUncertified, func(f *fixture) {
 			f.changeBlock(1, 2, func(b *history.Block) {
 				b.Changes = append(b.Changes, history.Change{Task: history.Task{ID: 9}, IsStart: true})
 			})

@@ -5,7 +5,7 @@ import (
 	"github.com/quorate/quorate/certificate"
 )
 
-// DeriveTunnel returns what the worker's agent states, or nil for a stand-in worker. It gives the routes their real size.
+// DeriveTunnel returns what the worker's agent states, or nil if it runs simulated tasks. It gives the routes their real size.
 func (w Worker) DeriveTunnel() *api.WorkerTunnel {
 	if !w.RunsContainers {
 		return nil

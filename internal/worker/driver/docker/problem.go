@@ -16,7 +16,7 @@ import (
 	"github.com/quorate/quorate/internal/worker/network/overlay"
 )
 
-// findProblem returns the gravest fault that keeps this worker from running some containers, or nil.
+// findProblem returns the most severe fault that keeps this worker from running some containers, or nil.
 func (d *Driver) findProblem(setup engineSetup) *api.WorkerProblem {
 	if setup.accessError != nil && !d.lacksFileAccess {
 		return overlay.NewProblem(api.ProblemScope_PROBLEM_SCOPE_CONTAINERS, fmt.Errorf("the engine has changed, so restart the worker: %w", setup.accessError))

@@ -98,14 +98,14 @@ func TestConnectionsGoToTheBestEndpointsThatExist(t *testing.T) {
 		Address: getTaskAddress(0, 3),
 	}
 	stopping := &workerpb.DirectoryEndpoint{Address: getTaskAddress(0, 4), IsFallback: true}
-	unready, standIn := &workerpb.DirectoryEndpoint{
+	unready, simulated := &workerpb.DirectoryEndpoint{
 		Address:    getTaskAddress(0, 5),
 		IsFallback: true,
 		IsUnready:  true,
 	}, &workerpb.DirectoryEndpoint{}
 	for expected, endpoints := range map[string][]*workerpb.DirectoryEndpoint{
-		"[10.66.0.2]": {serving, dead, stopping, unready, standIn}, "[10.66.0.4]": {dead, stopping, unready},
-		"[10.66.0.3]": {dead, unready}, "[]": {unready, standIn},
+		"[10.66.0.2]": {serving, dead, stopping, unready, simulated}, "[10.66.0.4]": {dead, stopping, unready},
+		"[10.66.0.3]": {dead, unready}, "[]": {unready, simulated},
 	} {
 		p := newRecordedPlanner()
 		p.balancers.isDead = func(address netip.Addr, _ time.Time) bool { return address == ConvertAddress(dead.Address) }

@@ -70,14 +70,14 @@ func (p *problems) set(kind problemKind, scope api.ProblemScope, err error) {
 	}
 }
 
-func (p *problems) getGravest(now time.Time) (gravest *api.WorkerProblem) {
+func (p *problems) getMostSevere(now time.Time) (mostSevere *api.WorkerProblem) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	for _, entry := range p.byKind {
 		isLasting := entry.problem != nil && now.Sub(entry.since) >= problemDelay
-		if isLasting && (gravest == nil || entry.problem.Scope > gravest.Scope) {
-			gravest = entry.problem
+		if isLasting && (mostSevere == nil || entry.problem.Scope > mostSevere.Scope) {
+			mostSevere = entry.problem
 		}
 	}
-	return gravest
+	return mostSevere
 }

@@ -165,8 +165,8 @@ func (r *Router) GetTunnel() *api.WorkerTunnel {
 	return &api.WorkerTunnel{PublicKey: publicKey[:], Port: uint32(r.site.getWireGuardPort()), SendsTaskNumbers: true}
 }
 
-// GetProblem returns the gravest fault that the router could not repair, or nil.
-func (r *Router) GetProblem() *api.WorkerProblem { return r.path.problems.getGravest(time.Now()) }
+// GetProblem returns the most severe fault that the router could not repair, or nil.
+func (r *Router) GetProblem() *api.WorkerProblem { return r.path.problems.getMostSevere(time.Now()) }
 
 // GetHostAddress returns the address at which tasks reach their machine.
 func (r *Router) GetHostAddress() netip.Addr { return r.site.getUplinkAddress(hostOffset) }

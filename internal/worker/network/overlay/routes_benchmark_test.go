@@ -117,7 +117,7 @@ func BenchmarkRoutes(b *testing.B) {
 				}
 				measure("first", 1, false, func() {})
 				b.ReportMetric(float64(len(router.path.peers.ordered)), "peers")
-				require.Nil(b, router.path.problems.getGravest(time.Now().Add(time.Hour)))
+				require.Nil(b, router.path.problems.getMostSevere(time.Now().Add(time.Hour)))
 				require.NoError(b, router.update(b.Context(), true))
 				measure("check", 10, true, func() {})
 				replaceEndpoints := func() {

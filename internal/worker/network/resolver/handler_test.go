@@ -105,7 +105,7 @@ func TestResponseDependsOnTheClient(t *testing.T) {
 		{Client{IsInternal: true}, dns.TypeA, "outside.test.", "NXDOMAIN"},
 		{Client{HasNextServer: true}, dns.TypeA, "outside.test.", "REFUSED"},
 		{Client{Networks: []string{"pending"}}, dns.TypeA, "db.", "SERVFAIL"},
-		// The host on b must not stand in for a service that may be on the other network.
+		// The host on b must not substitute for a service that may be on the other network.
 		{Client{Networks: []string{"b", "pending"}}, dns.TypeA, "db.", "SERVFAIL"},
 	} {
 		require.Equal(t, test.expected, query(t, test.client, test.name, test.kind, upstream), "%+v", test)

@@ -23,7 +23,7 @@ const (
 	maxConcurrentResolutions = 8
 )
 
-// imageOptions are the flags that say how a container's image is resolved and pulled. Stand-ins ignore them.
+// imageOptions are the flags that say how a container's image is resolved and pulled. Simulated tasks ignore them.
 type imageOptions struct {
 	pinner           images.Pinner
 	withRegistryAuth bool

@@ -10,30 +10,31 @@ import (
 	"github.com/quorate/quorate/internal/state"
 )
 
-// Two commands with the same session and sequence number are rivals, and only a signer that equivocates sends any. A
-// follower forwards its command once, and then times the leader until one of the rivals is in a block. So the leader keeps
-// the rival that can run whenever the other can, and does not let that one wait for announcements or for its expiry.
+// Two commands with the same session and sequence number conflict, and only a signer that equivocates sends any. A
+// follower forwards its command once, and then times the leader until one of the two is in a block. So the leader keeps
+// the command that can run whenever the other can, and does not let that one wait for announcements or for its expiry.
 
-// resolveRival removes the pending rival of forwarded, if forwarded is the one to keep. It reports whether there was one.
-func (p *Pool) resolveRival(forwarded *state.Command, now time.Time) (hasRival bool) {
+// resolveConflict removes the pending command that conflicts with forwarded, if forwarded is the one to keep.
+// It reports whether there was one.
+func (p *Pool) resolveConflict(forwarded *state.Command, now time.Time) (hasConflict bool) {
 	signer := p.backlogs[forwarded.Signer]
 	if signer == nil || signer.sessions[forwarded.Session] == nil {
 		return false
 	}
-	rival := signer.sessions[forwarded.Session].entries[forwarded.Body.Sequence]
-	if rival == nil {
+	conflicting := signer.sessions[forwarded.Session].entries[forwarded.Body.Sequence]
+	if conflicting == nil {
 		return false
 	}
-	rival.isContested = true
-	if p.compareRivals(forwarded, rival.command) < 0 {
-		p.remove(rival.command, now)
+	conflicting.isContested = true
+	if p.compareConflictingCommands(forwarded, conflicting.command) < 0 {
+		p.remove(conflicting.command, now)
 	}
 	return true
 }
 
-// compareRivals puts the command first that fewer conditions can block. One that acknowledges fewer results can be blocked
-// by the limit on stored results, and a larger one by the byte budget.
-func (p *Pool) compareRivals(left, right *state.Command) int {
+// compareConflictingCommands puts the command first that fewer conditions can block. One that acknowledges fewer
+// results can be blocked by the limit on stored results, and a larger one by the byte budget.
+func (p *Pool) compareConflictingCommands(left, right *state.Command) int {
 	countObstacles := func(command *state.Command) int {
 		return lo.Count([]bool{p.committed.Classify(command) != state.Executable, p.needsUpload(command)}, true)
 	}
@@ -49,7 +50,7 @@ func (p *Pool) needsUpload(command *state.Command) bool {
 	return len(command.Signed.Command) > maxInlineSignerBytes && p.countHolders(command.ID) < certificate.Quorum
 }
 
-// findProposableHead is findHead for a leader. A follower does not use it: the leader may not know of the rival.
+// findProposableHead is findHead for a leader. A follower does not use it: the leader may not know of the conflict.
 func (p *Pool) findProposableHead(parent *state.State, key state.SessionKey, pending *session) *entry {
 	nextSequence, _ := parent.GetSessionProgress(key)
 	if head := pending.entries[nextSequence]; head == nil || head.isContested && !head.isQuarantined() && parent.Classify(head.command) == state.Executable {

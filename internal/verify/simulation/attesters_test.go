@@ -119,7 +119,7 @@ func TestRequestedSnapshotsDoNotDisplaceTheCommonOne(t *testing.T) {
 				require.NotEqual(t, previousFiles, s.listSnapshotFiles(targets[0]))
 			}
 			s.setPartitioned(false, managerC, managerA, managerB)
-			// Otherwise the targets could vouch for a snapshot of the last block.
+			// Otherwise the targets could attest a snapshot of the last block.
 			s.commitCommands(1, 0, 1, 2, 3)
 			s.dropFaultyMessages()
 			s.requireRecoveryFromOwnManifests(managerA, managerB)

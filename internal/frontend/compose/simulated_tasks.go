@@ -10,8 +10,8 @@ import (
 	"github.com/quorate/quorate/internal/state/spec"
 )
 
-// StandInNotice is the notice of each deploy whose tasks are stand-ins.
-const StandInNotice = "no worker runs containers, so the tasks are stand-ins, which pull and run no image"
+// SimulatedTaskNotice is the notice of each deploy whose tasks are simulated.
+const SimulatedTaskNotice = "no worker runs containers, so the tasks are stand-ins, which pull and run no image"
 
 // AdaptToCluster reduces service to what cluster can do with it, and returns a notice for each loss.
 // current is the service's task spec until now, or nil.
@@ -22,7 +22,7 @@ func AdaptToCluster(service *api.ServiceSpec, current *api.TaskSpec, cluster *ap
 		return notices
 	}
 	if cluster.GetFleet().GetContainerWorkers() == 0 {
-		notices = append(notices, StandInNotice)
+		notices = append(notices, SimulatedTaskNotice)
 	}
 	for _, port := range task.Ports {
 		if port.Ingress != 0 {

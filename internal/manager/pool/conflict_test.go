@@ -12,13 +12,13 @@ import (
 )
 
 // The followers time the leader for the forwarded command.
-func TestLeaderProposesAForwardedCommandWhoseRivalExpires(t *testing.T) {
+func TestLeaderProposesAForwardedCommandWhoseConflictingCommandExpires(t *testing.T) {
 	pool, chain := newPool(t)
 	nowMs := chain.State.TimeMs()
 	pool.SetClock(func() time.Time { return time.UnixMilli(nowMs) })
 	pool.Add([]*state.Command{chain.SignCommand(0, &api.Command{Sequence: 1, DeadlineAtMs: nowMs + 1})}, nil, time.Now())
 	nowMs += 2
-	require.False(t, pool.HasRunnable(chain.State, BulkWindowBytes), "an overdue command without a rival is proposed")
+	require.False(t, pool.HasRunnable(chain.State, BulkWindowBytes), "an overdue command without a conflicting command is proposed")
 	nowMs -= 2
 	pool.AddForwarded(signCommands(chain, 0, 1), time.Now())
 	nowMs += 2
@@ -29,15 +29,15 @@ func TestLeaderProposesAForwardedCommandWhoseRivalExpires(t *testing.T) {
 }
 
 // The other one would be blocked once its signer has too many stored results.
-func TestLeaderKeepsTheRivalThatAcknowledgesMoreResults(t *testing.T) {
+func TestLeaderKeepsTheConflictingCommandThatAcknowledgesMoreResults(t *testing.T) {
 	for _, forwardedIndex := range []int{0, 1} {
 		pool, chain := newPool(t)
-		rivals := []*state.Command{
+		conflicting := []*state.Command{
 			chain.SignCommand(0, &api.Command{Sequence: 2}), chain.SignCommand(0, &api.Command{Sequence: 2, AcknowledgedSequence: 1}),
 		}
-		pool.Add(append(signCommands(chain, 0, 1), rivals[1-forwardedIndex]), nil, time.Now())
-		pool.AddForwarded(rivals[forwardedIndex:forwardedIndex+1], time.Now())
-		require.Contains(t, pool.Select(chain.State, validity.MaxPayloadBytes, BulkWindowBytes), rivals[1].Signed)
+		pool.Add(append(signCommands(chain, 0, 1), conflicting[1-forwardedIndex]), nil, time.Now())
+		pool.AddForwarded(conflicting[forwardedIndex:forwardedIndex+1], time.Now())
+		require.Contains(t, pool.Select(chain.State, validity.MaxPayloadBytes, BulkWindowBytes), conflicting[1].Signed)
 	}
 }
 

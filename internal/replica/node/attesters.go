@@ -30,9 +30,9 @@ func findHighestCommonHeight(first, second []uint64) uint64 {
 	return lo.Max(lo.Intersect(first, second))
 }
 
-// listVouchedHeights returns the heights from which two peers could recover with the data of this manager alone. One
-// of them is honest, and is then the second voucher for the others. So the peer with the oldest match retains nothing.
-func (n *Node) listVouchedHeights() []uint64 {
+// listAttestedHeights returns the heights from which two peers could recover with the data of this manager alone. One
+// of them is honest, and is then the second attester for the others. So the peer with the oldest match retains nothing.
+func (n *Node) listAttestedHeights() []uint64 {
 	storedHeights := n.snapshots.listHeights()
 	heights := selectTwoHighest(func(peer int) uint64 { return findHighestCommonHeight(storedHeights, n.peers[peer].manifestHeights) })
 	if heights[0] == 0 {
@@ -50,12 +50,12 @@ func selectTwoHighest(getHeight func(peer int) uint64) []uint64 {
 	return heights[len(heights)-certificate.Witnesses:]
 }
 
-// listOfferedSnapshots returns at most maxOffers stored snapshots: those at the vouched heights, and the newest others.
+// listOfferedSnapshots returns at most maxOffers stored snapshots: those at the attested heights, and the newest others.
 func (n *Node) listOfferedSnapshots() []*snapshotInfo {
-	excessCount, vouchedHeights := len(n.snapshots.stored)-maxOffers, n.listVouchedHeights()
+	excessCount, attestedHeights := len(n.snapshots.stored)-maxOffers, n.listAttestedHeights()
 	var offered []*snapshotInfo
 	for _, info := range n.snapshots.stored {
-		if excessCount > 0 && !slices.Contains(vouchedHeights, info.checkpoint.Height) {
+		if excessCount > 0 && !slices.Contains(attestedHeights, info.checkpoint.Height) {
 			excessCount--
 		} else {
 			offered = append(offered, info)
