@@ -101,16 +101,21 @@ func (c *checker) getPropagation(from, to string) clock.Time {
 	return clock.Time(0).Add(c.Workload.Fleet.GetRoundTrip(from, to) / 2)
 }
 
-// findLastVoter returns the manager whose vote for agreed could reach sender third. A faulty manager withholds its votes unless it leads.
+// findLastVoter returns the manager whose vote for agreed could reach sender third. A faulty follower withholds its vote until another
+// manager has fallen behind. That one then finishes the execution after the commit, and the result is the later of the other two.
 func (c *checker) findLastVoter(milestones *milestoneIndex, agreed *block, leader, sender int) int {
 	var voters []int
+	getFinishTime := func(voter int) clock.Time {
+		return milestones.findBlockTime(voter, history.MilestoneExecutionFinished, agreed.Height)
+	}
 	for index := range certificate.ManagerCount {
-		if index == leader || !c.timeline.wasAffected(trace.Endpoint{IsManager: true, Manager: index}, agreed.committedAt, trace.ActionByzantine) {
+		isFaulty := c.timeline.wasAffected(trace.Endpoint{IsManager: true, Manager: index}, agreed.committedAt, trace.ActionByzantine)
+		if index == leader || !isFaulty && getFinishTime(index) <= milestones.findBlockTime(sender, history.MilestoneCommitted, agreed.Height) {
 			voters = append(voters, index)
 		}
 	}
 	getArrival := func(voter int) clock.Time {
-		return milestones.findBlockTime(voter, history.MilestoneExecutionFinished, agreed.Height) + c.getPropagation(c.getManagerRegion(voter), c.getManagerRegion(sender))
+		return getFinishTime(voter) + c.getPropagation(c.getManagerRegion(voter), c.getManagerRegion(sender))
 	}
 	slices.SortFunc(voters, func(a, b int) int { return cmp.Compare(getArrival(a), getArrival(b)) })
 	return voters[min(certificate.Quorum, len(voters))-1]

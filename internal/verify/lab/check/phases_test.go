@@ -12,14 +12,14 @@ import (
 )
 
 // addFirstMilestones records the path of the first command, which is due at 100 and starts its last task on b-0 at 150.
-// Manager 1 leads, and the managers finish the execution at 112, 108, 109 and 117.
-func (f *fixture) addFirstMilestones() {
+// Manager 1 leads, and the managers finish the execution at firstFinishMs, 108, 109 and 117.
+func (f *fixture) addFirstMilestones(firstFinishMs int) {
 	addBlockMilestone := func(manager, milliseconds int, kind history.MilestoneKind) {
 		addRecord(f.managers[manager], milliseconds, history.Record{Milestone: &history.Milestone{Kind: kind, View: 5, Height: 1}})
 	}
 	addRecord(f.managers[1], 101, history.Record{Milestone: &history.Milestone{Kind: history.MilestoneCommandReceived, Command: f.commands[0].ID}})
 	addBlockMilestone(1, 103, history.MilestoneBlockSent)
-	for manager, finishedMs := range []int{112, 108, 109, 117} {
+	for manager, finishedMs := range []int{firstFinishMs, 108, 109, 117} {
 		addBlockMilestone(manager, 106, history.MilestoneBlockReceived)
 		addBlockMilestone(manager, finishedMs-2, history.MilestoneExecutionStarted)
 		addBlockMilestone(manager, finishedMs, history.MilestoneExecutionFinished)
@@ -37,17 +37,19 @@ func (f *fixture) addFirstMilestones() {
 func TestPhasesFollowTheLastVoteAndTheFirstUpdate(t *testing.T) {
 	for name, test := range map[string]struct {
 		isFaulty, hasConcentrator bool
+		firstFinishMs             int
 		expectedVoter             int
 		expectedPhasesMs          [len(phaseNames)]float64
 	}{
-		"the third of four votes": {expectedPhasesMs: [...]float64{1, 2, 3, 4, 2, 11, 0, 17, 10, 0}},
-		"a withheld vote":         {isFaulty: true, expectedVoter: 3, expectedPhasesMs: [...]float64{1, 2, 3, 9, 2, 6, 0, 17, 10, 0}},
-		"a concentrator":          {hasConcentrator: true, expectedPhasesMs: [...]float64{1, 2, 3, 4, 2, 11, 5, 12, 10, 0}},
+		"the third of four votes":       {expectedPhasesMs: [...]float64{1, 2, 3, 4, 2, 11, 0, 17, 10, 0}},
+		"a withheld vote":               {isFaulty: true, expectedVoter: 3, expectedPhasesMs: [...]float64{1, 2, 3, 9, 2, 6, 0, 17, 10, 0}},
+		"an execution after the commit": {isFaulty: true, firstFinishMs: 130, expectedVoter: 3, expectedPhasesMs: [...]float64{1, 2, 3, 9, 2, 6, 0, 17, 10, 0}},
+		"a concentrator":                {hasConcentrator: true, expectedPhasesMs: [...]float64{1, 2, 3, 4, 2, 11, 5, 12, 10, 0}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t)
 			f.Workload.Fleet.RoundTripMs = map[string]float64{"b-d": 2}
-			f.addFirstMilestones()
+			f.addFirstMilestones(cmp.Or(test.firstFinishMs, 112))
 			if test.isFaulty {
 				f.addFault(trace.ActionByzantine, "manager:2", 0, 0)
 			}
