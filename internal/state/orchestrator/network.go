@@ -71,18 +71,14 @@ func (o *Orchestrator) checkAgentsReadRoutesOnDemand() error {
 }
 
 // leaveOutgrownFullMesh begins the change of a large fleet to routes on demand, if that takes no host away from the tasks.
-func (o *Orchestrator) leaveOutgrownFullMesh() {
-	if !o.store.HasOutgrownFullMesh() || !o.store.FillsAddressRanges() {
-		return
-	}
-	o.store.BeginRouteScan()
-	o.effects.emitEvent("network.routes-on-demand", "", stable.Sprintf("the cluster has more than %d container workers", store.MaxFullMeshWorkers))
-}
-
-// reportOutgrownFullMesh follows the join of a container worker. It asks for the change that leaveOutgrownFullMesh has not made, once
-// for each store.MaxFullMeshWorkers.
-func (o *Orchestrator) reportOutgrownFullMesh() {
-	if o.store.HasOutgrownFullMesh() && o.store.WorkerSets.CountContainerWorkers()%store.MaxFullMeshWorkers == 1 {
+// Otherwise an event asks for the change, if isReportDue is set.
+func (o *Orchestrator) leaveOutgrownFullMesh(isReportDue bool) {
+	switch {
+	case !o.store.HasOutgrownFullMesh():
+	case o.store.FillsAddressRanges():
+		o.store.BeginRouteScan()
+		o.effects.emitEvent("network.routes-on-demand", "", stable.Sprintf("the cluster has more than %d container workers", store.MaxFullMeshWorkers))
+	case isReportDue:
 		o.effects.emitEvent("network.full-mesh-outgrown", "", stable.Sprintf("the cluster has more than %d container workers; "+
 			"if tasks need no outside host in %s, run 'quorate network update --routes on-demand'", store.MaxFullMeshWorkers, o.store.Network.AddressRange.FormatPrefix()))
 	}

@@ -137,6 +137,31 @@ func TestJoinKeepsTheFullMeshWhileTheAddressRangeCanHaveOtherHosts(t *testing.T)
 	}
 }
 
+func TestEndOfTheLastOutdatedAgentAsksALargeFleetForRoutesOnDemand(t *testing.T) {
+	for _, isRemoved := range []bool{false, true} {
+		s := newSimulation(t)
+		s.checked = false
+		runContainers := func(_ int, worker *api.WorkerSpec) { worker.Runtime = api.Runtime_RUNTIME_CONTAINER }
+		s.addWorkers(0, 1, nil)
+		s.addWorkers(1, 1, runContainers)
+		s.setWorkerCondition(1, &statepb.WorkerCondition{Tunnel: makeTunnel(1)})
+		s.addWorkers(2, store.MaxFullMeshWorkers+1, runContainers)
+		s.require(!s.hasEvent("network.full-mesh-outgrown"), "an event asks for a change that the outdated agent prevents")
+		if isRemoved {
+			s.runBlock(func(o *Orchestrator) {
+				_, err := o.RemoveWorker(s.nextCommandID(), &api.RemoveWorker{Name: "worker-1"})
+				s.requireNoError(err)
+			})
+		} else {
+			s.setWorkerCondition(1, &statepb.WorkerCondition{Tunnel: makeCurrentTunnel(1)})
+		}
+		s.require(s.hasEvent("network.full-mesh-outgrown"), "no event asks for the change; isRemoved is %t", isRemoved)
+		s.events = nil
+		s.setWorkerCondition(2, &statepb.WorkerCondition{Tunnel: makeCurrentTunnel(2)})
+		s.require(!s.hasEvent("network.full-mesh-outgrown"), "the condition of another worker has repeated the event")
+	}
+}
+
 func TestChangeToRoutesOnDemandSpansBlocksAndKeepsTheFullMeshUntilItsEnd(t *testing.T) {
 	const workerCount, replicaCount = 12, 3600
 	s := newContainerSimulation(t, workerCount)

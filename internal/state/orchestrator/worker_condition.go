@@ -18,7 +18,7 @@ func (o *Orchestrator) SetWorkerCondition(condition *statepb.WorkerCondition) {
 	if !found || !o.store.NeedsCondition(index, condition) {
 		return
 	}
-	w := o.store.EditWorker(index)
+	w, hadOutgrownFullMesh := o.store.EditWorker(index), o.store.HasOutgrownFullMesh()
 	next, name := o.store.ApplyCondition(w, condition), w.Spec.GetName()
 	next.Relabeled = next.Relabeled || next.Spec != w.Spec
 	if isReconfigured(w.Spec, next.Spec) {
@@ -42,7 +42,7 @@ func (o *Orchestrator) SetWorkerCondition(condition *statepb.WorkerCondition) {
 	o.emitProblemEvent(w, previousProblem)
 	o.volumes.recordStoreStatus(w)
 	o.rules.finishTunnelUpgrade()
-	o.leaveOutgrownFullMesh()
+	o.leaveOutgrownFullMesh(!hadOutgrownFullMesh)
 	w.ReserveResources(store.Resources{}, 0)
 	o.store.WorkerSets.PublishLoad(w)
 }

@@ -38,9 +38,7 @@ func (o *Orchestrator) AddWorker(commandID certificate.Hash, workerSpec *api.Wor
 		Spec: workerSpec, ReconcileCause: o.acceptCommand(commandID), Relabeled: true, HasIndexMAC: o.store.NeedsIndexMAC(workerSpec),
 	})
 	o.work.foregroundWorkers = append(o.work.foregroundWorkers, index)
-	if o.leaveOutgrownFullMesh(); workerSpec.GetRuntime() == api.Runtime_RUNTIME_CONTAINER {
-		o.reportOutgrownFullMesh()
-	}
+	o.leaveOutgrownFullMesh(workerSpec.GetRuntime() == api.Runtime_RUNTIME_CONTAINER && o.store.WorkerSets.CountContainerWorkers()%store.MaxFullMeshWorkers == 1)
 	// The key of a removed worker can return once the cluster has forgotten its removal.
 	o.store.Block.HasAffinityChange = true
 	return index, nil
@@ -121,7 +119,7 @@ func (o *Orchestrator) RemoveWorker(commandID certificate.Hash, operation *api.R
 		// The fences follow from the mounts of the tasks, which the raise has yet to set.
 		return 0, rejection.New(api.ResultCode_RESULT_CODE_CONFLICT, "%s; repeat the command", o.store.Catalog.ExplainFreeze())
 	}
-	cause := o.acceptCommand(commandID)
+	cause, hadOutgrownFullMesh := o.acceptCommand(commandID), o.store.HasOutgrownFullMesh()
 	w = o.store.EditWorker(w.Index)
 	o.replicas.rules.recordWorkerRemoval(w)
 	o.volumes.removeWorkerTasks(w, operation.GetForce(), cause)
@@ -135,7 +133,7 @@ func (o *Orchestrator) RemoveWorker(commandID certificate.Hash, operation *api.R
 	o.store.RecordRemoval(w)
 	o.store.SetWorkerStatus(w, store.WorkerStatus{})
 	o.rules.finishTunnelUpgrade()
-	o.leaveOutgrownFullMesh()
+	o.leaveOutgrownFullMesh(!hadOutgrownFullMesh)
 	o.store.Block.HasAffinityChange = true
 	return w.Index, nil
 }
