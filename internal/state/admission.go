@@ -139,7 +139,7 @@ func (a specAdmission) checkGrant(produced *api.ServiceSpec) error {
 	if produced.GetTask().IsContainer() {
 		missing = append(a.state.getPermissionRules().listMissing(produced.Task, grant.GetPermissions()), missing...)
 	}
-	return cmp.Or(newMissingGrantError(produced.GetName(), missing), a.checkShares(produced))
+	return cmp.Or(newMissingGrantError(produced.GetName(), missing), a.state.checkShares(produced))
 }
 
 func newMissingGrantError(service string, missing []string) error {

@@ -91,10 +91,10 @@ func (s *State) markGuests(deploy *api.DeployService) *api.DeployService {
 	return deploy
 }
 
-// checkShares rejects a stored spec that a rollback has restored after its share was deleted.
-func (a specAdmission) checkShares(produced *api.ServiceSpec) error {
+// checkShares rejects a stored spec that a rollback or a restore uses after its share was deleted.
+func (s *State) checkShares(produced *api.ServiceSpec) error {
 	for _, attachment := range produced.GetTask().GetNetworks() {
-		if attachment.GetGuest() && a.state.Fleet().FindShare(attachment.GetName(), produced.GetName()) == nil {
+		if attachment.GetGuest() && s.Fleet().FindShare(attachment.GetName(), produced.GetName()) == nil {
 			return rejection.New(api.ResultCode_RESULT_CODE_PERMISSION_DENIED,
 				"network %q is no longer shared with service %q: an administrator can run quorate network share", attachment.GetName(), produced.GetName())
 		}

@@ -92,6 +92,18 @@ func TestRollbackRestoresNeitherAMembershipNorADeletedShare(t *testing.T) {
 	}
 }
 
+func TestRestoreMakesNoGuestAFullMember(t *testing.T) {
+	c := newTenantCluster(t)
+	c.applyOperations(buildShare("public", "shop"), buildAttachedDeploy("shop_web", 0, &api.NetworkAttachment{Name: "public"}))
+	c.applyOperations(buildRemoveService("shop_web"))
+	c.applyOperations(buildUnshare("shop"))
+	restore := c.getTombstone(removedServices, "shop_web").MakeRestore()
+	c.expectResult("root", codeDenied, "no longer shared", restore)
+	c.applyOperations(buildShare("public", "shop"))
+	c.expectResult("root", codeApplied, "", restore)
+	c.expectResult("root", codeConflict, `"shop_web" is still a guest`, buildUnshare("shop"))
+}
+
 func TestSharesAreValidatedAndListedByPrefix(t *testing.T) {
 	c := newTenantCluster(t)
 	c.applyOperations(buildShare("public", "shop", "old.example.com"), buildShare("public", "shop", "Shop.example.com", "*.shop.example.com"),

@@ -22,8 +22,12 @@ func addRestoreOperation(definitions []operationDefinition[*api.Operation]) []op
 		return operation.GetDeployService().GetRestoredRemovalNumber() != 0
 	}
 	restore.apply = func(s *State, r *request, operation *api.Operation) error {
-		name := getTarget(operation)
-		if _, err := s.findRestorableTombstone(serviceTombstone, name, operation.GetDeployService().RestoredRemovalNumber); err != nil {
+		name, requested := getTarget(operation), operation.GetDeployService()
+		if _, err := s.findRestorableTombstone(serviceTombstone, name, requested.RestoredRemovalNumber); err != nil {
+			return err
+		}
+		// The deploy would make a guest whose share was deleted a full member.
+		if err := s.checkShares(requested.GetSpec()); err != nil {
 			return err
 		}
 		if err := deploy(s, r, operation); err != nil {
