@@ -13,6 +13,7 @@ import (
 	"os"
 	"path/filepath"
 	"syscall"
+	"time"
 
 	"github.com/quorate/quorate/internal/storage/vfs"
 )
@@ -99,6 +100,20 @@ func WriteFile(fs vfs.FS, path string, content []byte) error {
 		return fmt.Errorf("write %s: %w", path, err)
 	}
 	return pending.commit()
+}
+
+// WriteUnsyncedFile replaces the file at path with content, with mode 0600. Other processes read the old or the new
+// content, but a power loss can leave anything. modifiedAt is the file's modification time, unless it is zero.
+func WriteUnsyncedFile(path string, content []byte, modifiedAt time.Time) error {
+	newPath := path + ".new"
+	err := os.WriteFile(newPath, content, 0o600)
+	if err == nil && !modifiedAt.IsZero() {
+		err = os.Chtimes(newPath, modifiedAt, modifiedAt)
+	}
+	if err != nil {
+		return err
+	}
+	return os.Rename(newPath, path)
 }
 
 // RemoveFile durably removes the file at path. A missing file is not an error.

@@ -10,7 +10,9 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
+	"github.com/samber/lo"
 	"github.com/stretchr/testify/require"
 
 	"github.com/quorate/quorate/internal/storage/vfs"
@@ -131,4 +133,17 @@ func TestFileIsPrivateFromItsCreation(t *testing.T) {
 	if wasExposed.Load() {
 		t.Error("the temporary file had a mode other than 0600")
 	}
+}
+
+func TestUnsyncedWriteLeavesAnOpenFileUnchanged(t *testing.T) {
+	path, modifiedAt := filepath.Join(t.TempDir(), "file"), time.Unix(1_000_000, 0)
+	require.NoError(t, WriteUnsyncedFile(path, []byte("old"), time.Time{}))
+	reader := lo.Must(os.Open(path))
+	defer reader.Close()
+	require.NoError(t, WriteUnsyncedFile(path, []byte("new"), modifiedAt))
+	require.Equal(t, "old", string(lo.Must(io.ReadAll(reader))))
+	require.Equal(t, "new", string(lo.Must(os.ReadFile(path))))
+	info := lo.Must(os.Stat(path))
+	require.Equal(t, modifiedAt, info.ModTime())
+	require.Equal(t, os.FileMode(0o600), info.Mode())
 }

@@ -13,6 +13,7 @@ import (
 
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/async/wait"
+	"github.com/quorate/quorate/internal/storage"
 	"github.com/quorate/quorate/internal/worker/network/discovery"
 )
 
@@ -88,11 +89,7 @@ func (f *directoryFiles) writeRuntimeFile(encoded []byte) error {
 	if f.runtimePath == "" {
 		return nil
 	}
-	err := os.WriteFile(f.runtimePath+".new", encoded, 0o600)
-	if err == nil {
-		err = os.Rename(f.runtimePath+".new", f.runtimePath)
-	}
-	if err != nil {
+	if err := storage.WriteUnsyncedFile(f.runtimePath, encoded, time.Time{}); err != nil {
 		return errors.Join(err, os.RemoveAll(f.runtimePath))
 	}
 	return nil

@@ -1,7 +1,6 @@
 package progress
 
 import (
-	"context"
 	"fmt"
 	"slices"
 
@@ -12,18 +11,13 @@ import (
 // ObserveMove follows the move with data of an instance, and fails if that is cancelled.
 func ObserveMove(conn *app.Connection, volume string, number uint32) Observer {
 	name := api.FormatInstanceName(volume, number)
-	readNext := watchQuery(conn, &api.Query{Kind: api.QueryKind_QUERY_KIND_VOLUME_INSTANCES, Volume: volume})
-	return func(ctx context.Context) (observation, error) {
-		result, err := readNext(ctx)
-		if err != nil {
-			return observation{}, fmt.Errorf("the instance %s cannot be read: %w", name, err)
-		}
+	return observeInstances(conn, volume, name, func(result *api.QueryResult) (observation, error) {
 		index := slices.IndexFunc(result.VolumeInstances, func(instance *api.VolumeInstanceInfo) bool { return instance.Number == number })
 		if index < 0 {
 			return observation{}, fmt.Errorf("the instance %s has been removed", name)
 		}
 		return describeMove(name, result.VolumeInstances[index])
-	}
+	})
 }
 
 func describeMove(name string, instance *api.VolumeInstanceInfo) (observation, error) {

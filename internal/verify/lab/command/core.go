@@ -32,11 +32,7 @@ func newCoreCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			if isJSON {
-				return json.NewEncoder(command.OutOrStdout()).Encode(report)
-			}
-			_, err = fmt.Fprint(command.OutOrStdout(), report.FormatSummary())
-			return err
+			return printReport(command, report, isJSON)
 		},
 	}
 	command.AddCommand(replica)
@@ -49,4 +45,13 @@ func newCoreCommand() *cobra.Command {
 	flags.BoolVar(&options.DisablePinning, "no-pin", false, "do not pin each replica to 4 cores")
 	flags.BoolVar(&isJSON, "json", false, "print the report as JSON")
 	return command
+}
+
+// printReport prints the report of a benchmark as JSON or as its summary.
+func printReport(command *cobra.Command, report interface{ FormatSummary() string }, isJSON bool) error {
+	if isJSON {
+		return json.NewEncoder(command.OutOrStdout()).Encode(report)
+	}
+	_, err := fmt.Fprint(command.OutOrStdout(), report.FormatSummary())
+	return err
 }

@@ -1,8 +1,6 @@
 package command
 
 import (
-	"encoding/json"
-	"fmt"
 	"io"
 	"os"
 	"time"
@@ -61,11 +59,7 @@ func newExecuteCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		if isJSON {
-			return json.NewEncoder(command.OutOrStdout()).Encode(report)
-		}
-		_, err = fmt.Fprint(command.OutOrStdout(), report.FormatSummary())
-		return err
+		return printReport(command, report, isJSON)
 	}
 	return command
 }

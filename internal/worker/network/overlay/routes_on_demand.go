@@ -15,6 +15,7 @@ import (
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/internal/async/wait"
+	"github.com/quorate/quorate/internal/storage"
 	"github.com/quorate/quorate/internal/worker/network/peering"
 	"github.com/quorate/quorate/internal/worker/network/resolver"
 )
@@ -36,12 +37,7 @@ func loadRouteTable(s *site) *peering.Table {
 }
 
 func storeHeldRoutes(s *site, encoded []byte) {
-	path := s.getPath(heldRoutesFileName)
-	err := os.WriteFile(path+".new", encoded, 0o600)
-	if err == nil {
-		err = os.Rename(path+".new", path)
-	}
-	if err != nil {
+	if err := storage.WriteUnsyncedFile(s.getPath(heldRoutesFileName), encoded, time.Time{}); err != nil {
 		s.Logger.Warn("cannot store the routes", "error", err)
 	}
 }

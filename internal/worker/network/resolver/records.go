@@ -5,7 +5,6 @@ package resolver
 
 import (
 	"encoding/json"
-	"errors"
 	"fmt"
 	"hash/crc32"
 	"maps"
@@ -13,6 +12,9 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"time"
+
+	"github.com/quorate/quorate/internal/storage"
 )
 
 // recordsName changes with the format of the records. The resolver of the previous release reads them until the agent has
@@ -195,8 +197,8 @@ func writeShard(path string, shard map[Key]json.RawMessage) error {
 		return os.RemoveAll(path)
 	}
 	encoded, err := json.Marshal(shard)
-	if err := errors.Join(err, os.WriteFile(path+".new", encoded, 0o600)); err != nil {
+	if err != nil {
 		return err
 	}
-	return os.Rename(path+".new", path)
+	return storage.WriteUnsyncedFile(path, encoded, time.Time{})
 }

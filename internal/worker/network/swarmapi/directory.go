@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/internal/storage"
 	"github.com/quorate/quorate/internal/wire/workerpb"
 	"github.com/quorate/quorate/internal/worker/network/helper"
 )
@@ -56,10 +57,7 @@ func (d Directory) StoreView(view []byte, readAt time.Time) error {
 	if view == nil {
 		return os.Chtimes(path, readAt, readAt)
 	}
-	if err := errors.Join(os.WriteFile(path+".new", view, 0o600), os.Chtimes(path+".new", readAt, readAt)); err != nil {
-		return err
-	}
-	return os.Rename(path+".new", path)
+	return storage.WriteUnsyncedFile(path, view, readAt)
 }
 
 // LoadView returns the stored view.
