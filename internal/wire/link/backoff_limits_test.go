@@ -1,6 +1,7 @@
 package link
 
 import (
+	"context"
 	"testing"
 	"time"
 
@@ -17,5 +18,6 @@ func TestWorkerThatHasHadAStreamRedialsWithinTheHeartbeatTimeout(t *testing.T) {
 		d.hasConnected = true
 		require.Equal(t, minBackoff, d.limitBackoff(minBackoff, overload))
 		require.Equal(t, 6*time.Second, d.limitBackoff(time.Hour, overload))
+		require.Equal(t, time.Second, d.limitBackoff(time.Hour, context.DeadlineExceeded))
 	}
 }

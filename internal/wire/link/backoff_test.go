@@ -2,7 +2,10 @@ package link_test
 
 import (
 	"context"
-	"sync/atomic"
+	"net"
+	"os"
+	"slices"
+	"sync"
 	"syscall"
 	"testing"
 	"testing/synctest"
@@ -16,40 +19,50 @@ import (
 	"github.com/quorate/quorate/internal/wire/transport"
 )
 
-// failingNetwork fails every dial with dialError.
+// failingNetwork fails the dials of each address with dialErrors in turn.
 type failingNetwork struct {
 	linktest.Network
-	dialError error
-	dialCount atomic.Int64
+	dialErrors []error
+	mutex      sync.Mutex
+	dialCounts map[string]int
 }
 
-func (n *failingNetwork) Dial(context.Context, string, transport.Channel, *certificate.PrivateKey) (transport.Stream, error) {
-	n.dialCount.Add(1)
-	return nil, n.dialError
+func (n *failingNetwork) Dial(_ context.Context, address string, _ transport.Channel, _ *certificate.PrivateKey) (transport.Stream, error) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	n.dialCounts[address]++
+	return nil, n.dialErrors[n.dialCounts[address]%len(n.dialErrors)]
 }
 
 func TestOnlyWorkersOfAnOverloadedServerBackOffBeyondASecond(t *testing.T) {
+	dropped, timeout := transport.ErrHandshakeDropped, &net.OpError{Op: "dial", Err: os.ErrDeadlineExceeded}
 	for name, test := range map[string]struct {
 		channel                transport.Channel
-		dialError              error
+		dialErrors             []error
 		minSeconds, maxSeconds float64
 	}{
-		"new worker of an overloaded server": {transport.ChannelWorker, transport.ErrHandshakeDropped, 20, 40},
-		"worker of a stopped server":         {transport.ChannelWorker, syscall.ECONNREFUSED, 0.5, 1},
-		"client of an overloaded server":     {transport.ChannelClient, transport.ErrHandshakeDropped, 0.5, 1},
+		"new worker of an overloaded server":              {transport.ChannelWorker, []error{dropped}, 20, 40},
+		"worker of a stopped server":                      {transport.ChannelWorker, []error{syscall.ECONNREFUSED}, 0.5, 1},
+		"worker of an unreachable server":                 {transport.ChannelWorker, []error{timeout}, 0.5, 1},
+		"new worker of a server with a full link":         {transport.ChannelWorker, []error{timeout, dropped, timeout, timeout}, 20, 40},
+		"worker of a server that stops after an overload": {transport.ChannelWorker, append([]error{timeout, dropped, syscall.ECONNREFUSED}, slices.Repeat([]error{timeout}, 1000)...), 0.5, 1},
+		"client of an overloaded server":                  {transport.ChannelClient, []error{dropped}, 0.5, 1},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				const duration = 10 * time.Minute
 				ctx, cancel := context.WithTimeout(t.Context(), duration)
 				defer cancel()
-				network, key := &failingNetwork{dialError: test.dialError}, certificate.GenerateKey()
+				network, key := &failingNetwork{dialErrors: test.dialErrors, dialCounts: map[string]int{}}, certificate.GenerateKey()
 				link.Maintain(ctx, link.Config{
 					Network: network, Channel: test.channel, Trust: linktest.NewEpoch(t).Trust, GetKey: func() *certificate.PrivateKey { return key },
 				})
-				intervalSeconds := duration.Seconds() * certificate.ManagerCount / float64(network.dialCount.Load())
-				require.Greater(t, intervalSeconds, test.minSeconds)
-				require.Less(t, intervalSeconds, test.maxSeconds)
+				require.Len(t, network.dialCounts, certificate.ManagerCount)
+				for _, dialCount := range network.dialCounts {
+					intervalSeconds := duration.Seconds() / float64(dialCount)
+					require.Greater(t, intervalSeconds, test.minSeconds)
+					require.Less(t, intervalSeconds, test.maxSeconds)
+				}
 			})
 		})
 	}

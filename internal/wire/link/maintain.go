@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"net"
 	"sync"
 	"time"
 
@@ -108,6 +109,8 @@ type dialer struct {
 	forwardCount     int
 	// hasConnected is set by the first stream.
 	hasConnected bool
+	// isServerOverloaded is what limitBackoff has concluded from the last dial.
+	isServerOverloaded bool
 	// concentrators is nil unless the dialer is a worker.
 	concentrators *concentratorList
 }
@@ -164,10 +167,15 @@ func (d *dialer) maintainStream(ctx context.Context, trust *certificate.Trust, e
 
 // limitBackoff allows a longer delay for a worker whose server is overloaded, because the rest of the fleet is dialing it too.
 // A server that is down or unreachable has no work from the dials, and must get its workers back soon after its return.
+//
+// A timeout of the TCP connection does not tell the two apart, because the dials can fill the server's link. Until the first stream,
+// it therefore keeps the conclusion of the previous dial.
 func (d *dialer) limitBackoff(backoff time.Duration, dialError error) time.Duration {
-	isOverloaded := errors.Is(dialError, transport.ErrHandshakeDropped) || errors.Is(dialError, errGreetingTimeout)
+	networkError, isNetworkError := errors.AsType[net.Error](dialError)
+	d.isServerOverloaded = errors.Is(dialError, transport.ErrHandshakeDropped) || errors.Is(dialError, errGreetingTimeout) ||
+		d.isServerOverloaded && !d.hasConnected && isNetworkError && networkError.Timeout()
 	switch {
-	case d.config.Channel != transport.ChannelWorker || !isOverloaded:
+	case d.config.Channel != transport.ChannelWorker || !d.isServerOverloaded:
 		return min(backoff, maxBackoff)
 	case d.hasConnected:
 		return min(backoff, maxOverloadBackoff)
