@@ -14,7 +14,7 @@ The smallest cluster for these is that of the earlier run, with 272 cores. Quest
 
 ## The method
 
-The cluster was held for 44 minutes, or 193 core-hours, and ran commit 877730ba. [The manual](../docs/internals/machines.md#100000-workers) describes the machines. This entry reports all eleven runs.
+The cluster was held for 44 minutes, or 193 core-hours, and ran commit 877730ba. [The manual](../docs/internals/machines.md#100000-workers) describes the machines. This entry reports all its eleven runs.
 The column of 2,000 workers is from one idle 32-vCPU AMD EPYC, with commit cf513204. Manager 2 is `slow` from second 2 of the load on, so the start of all tasks has no faulty manager.
 
 `--phases` gives each command's [critical path](../docs/internals/lab.md#phases). A sampler read `/proc/stat`, `/proc/diskstats` and the TCP counters of each machine every second, and the managers logged their collections.
@@ -26,7 +26,7 @@ The column of 2,000 workers is from one idle 32-vCPU AMD EPYC, with commit cf513
 
 ## The table
 
-Each size had three runs, and the table has the best and the worst by effect p99. It covers the commands that changed tasks, which are 93 to 96% of all. It omits refused ones, which only the worst run at 20,000 had (0.9%).
+Each size had three runs, and the table has the best and the worst by effect p99. It covers the commands that changed tasks, which are 92 to 96% of all. It omits refused ones, which only the worst run at 20,000 had (0.9%).
 
 | | 2,000 workers, 400/s, worst | 20,000 with networks, 4,000/s, best | worst | 100,000, 4,000/s, best | worst |
 | --- | --- | --- | --- | --- | --- |
@@ -79,6 +79,8 @@ The second run at 20,000 had 15,477 late endpoints, and the second at 100,000 mo
 | 20,000, third | 33% waited for a block, 27% for the push, and 16% for a voter in a collection. | No single cause. |
 | Start of all tasks, 100,000 | In all three runs, the last 100 workers were on one machine. | A slower machine: it lost 51 to 56%, and retransmitted 15% of its segments. Its workers lost their connections, and some were taken to be down, which moved their tasks. |
 
+Those moves follow the rule for silent workers, although the checker knows of no fault. The worker of the second run's only move had no lease, and failed to reach its concentrators, for at least 14 s.
+
 **A wrong guess.** Collections looked like the cause of the tail, since each honest manager has one of about 0.6 s every 5 s. In the first two runs at 100,000, 44 and 13% of the slowest commands overlapped one,
 and so did 51 and 42% of all intervals of their length. A collection hurts only on a manager that lacks CPU time.
 
@@ -112,7 +114,7 @@ the workers' in 1.5 to 1.6 s and the services' in 0.9 to 1.0 s. Each was timed t
 In one run with the faulty manager active from the start (seed 54160), three managers had all 100,000 workers after about 50 to 105 s. **The fourth had 1,567 for over a minute, and 41,252 after 280 s.** Every worker without it stayed down, because
 the faulty manager confirms no lease.
 
-That manager's host withheld half of its CPU time as the dials began. Its tunnel then stayed full for good, although the CPU time returned: it received 106,000 packets a second, and at times completed no TCP connection for 45 s. The kernel sent 15.5 million
+That manager's host withheld half of its CPU time as the dials began. Its tunnel then stayed full for good, although the CPU time returned: it received 106,000 packets a second, and for 45 s completed almost no TCP connection. The kernel sent 15.5 million
 SYN cookies. A worker whose TCP connection timed out took the manager to be unreachable, and went back to a backoff of 1 s, so the backoff of [HALT-80](bugs/halt-80-dial-storm.md) ended when it was most needed. Such workers
 also asked the other managers to forward their connections, which gave two of those 3,000 to 7,000 handshakes a second.
 
@@ -120,6 +122,20 @@ also asked the other managers to forward their connections, which gave two of th
 
 A timeout now keeps the backoff of an earlier dropped handshake. **Does that end the collapse, and what does the longer backoff cost a start without one?** It needs the packet limit of a real link and 400,000 dials, so the cluster is the same,
 without three machines of clients: 260 cores, for three alternating pairs of starts.
+
+**It helps, but does not end the collapse.** That cluster was held for 25 minutes, or 106 core-hours. The build was 6c865270 with and without the change, each start had 200 s, and none finished.
+
+| after 180 s | without the change | with it |
+| --- | --- | --- |
+| Connections at the three honest managers, of 300,000 | 13,924, 20,262, 108,001 | 293,190, 95,173, 127,518 |
+| Workers that are up | 651, 261, 622 | 92,755, 1,128, 1,097 |
+| SYN cookies of those managers, in millions, at the end | 25, 29, 26 | 8, 27, 24 |
+| CPU time that the host withheld from the worst of them in the first minute, % | 45, 47, 35 | 56, 50, 42 |
+
+The change was kept, because it was ahead in each pair. The fourth manager lost at most 2% in five of the starts, and then had 98% of its workers after 40 s with either build. So a manager with all its CPU time escapes the collapse.
+
+The cookies show that most workers still dialed at the full rate. The probable reason is that a link this full lets few connections through, so most workers see only timeouts, and never the dropped handshake that starts their backoff.
+Backing off after any timeout would reach them, but would delay by up to 40 s every agent that starts during a partition. That was not tried.
 
 ## What stands in the way
 
@@ -130,4 +146,5 @@ without three machines of clients: 260 cores, for three alternating pairs of sta
 | 150 ms at 20,000 with networks | The same push, and the execution. | The best run has 171 ms. The push takes 49 ms at p99, and the execution 21. |
 | Endpoints within the stop delay ([NET-43](bugs/net-43-directory-rate.md)) | Every worker polls twice a second, and its concentrator builds a proof for it alone. | In the best run at 20,000, 99% of the late endpoints were removed in the first 4 s, and they are spread evenly over the machines. The concentrators' machines were then 10% idle, and sent 62 MB/s each, against 40 on average. |
 | The same at 100,000 | The manager also lists the networks of each polling worker again. | That is 16% of its CPU time (`completeReader`), and all service to the replicas 20%. |
+| All agents connect within 120 s ([HALT-80](bugs/halt-80-dial-storm.md)) | Every first connection goes to the manager itself, and a worker cannot tell a full link from a lost one. The concentrators' addresses belong in the join token and on the worker's disk. | A manager whose link has collapsed sends 35,000 to 50,000 SYN cookies a second. |
 | Twice the limit for the start of all tasks | It is met, at 1.9 times. Serial execution prevents more. | The executing thread ran for 19.5 s, enrolment included, and the last task was assigned after 20.5 s, while the machine was 39% idle. |
