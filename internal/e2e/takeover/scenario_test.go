@@ -142,7 +142,9 @@ func (s *scenario) dialStolenManager(config client.Config) *client.Client {
 	connected := s.Dial(config)
 	s.WaitUntil(func(ctx context.Context) error {
 		// A join token may not read the status, but that refusal also comes over an open stream.
-		if err := connected.GetManagerStatuses(ctx)[stolenIndex].Err; err != nil && !strings.Contains(err.Error(), "is not the key of an operator") {
+		// A manager that has not yet executed the key's command refuses the stream itself, with a reason that starts with the same words.
+		err := connected.GetManagerStatuses(ctx)[stolenIndex].Err
+		if err != nil && (!strings.Contains(err.Error(), "is not the key of an operator") || strings.Contains(err.Error(), link.UnknownKeyReason)) {
 			return err
 		}
 		return nil
