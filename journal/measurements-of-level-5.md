@@ -2,7 +2,7 @@
 
 These are the runs behind [Performance](../docs/performance.md), on virtual machines with 32 AMD EPYC vCPUs that ran nothing else. Each table is from one machine, on which the two commits alternated.
 `b72cdbf0` is release 0.4.0, and each commit ran its own lab. Times are in ms, and "effect" is p50/p99/maximum. "Operator" is the effect p99 of the worst operator with 2,000 commands, and "gap" is the longest commit gap.
-Cores are those of the busiest manager, and MiB those of the largest honest one. Every run converged and applied all of its commands. One run of the first version had a violation. No run was discarded.
+Cores are those of the busiest manager, and MiB those of the largest honest one. Every run of the lab converged and applied all of its commands. One run of the first version had a violation. No run was discarded.
 
 ## Stored strategies
 
@@ -37,6 +37,50 @@ No strategy got an honest manager accused or deposed. A cell has the effect p99,
 | Faulty from the start | 91; 92; 133 | 119; 135; 201 | 123; 126; 190 | 80; 90; 119 |
 
 The second row is what [the search of 0.3.0](certified-round-trips.md#faulty-from-the-start) found, within 3 ms.
+
+## The worst strategies again
+
+`2-late-commands` is the first search's find for manager 2, and is now stored. "Inflated" is the second search's find for manager 2. It ran without `@0s+60s`, so its fault began with the setup.
+The runs do not show whether the round trips were certified by then, so they do not refute the 123 ms of virtual time. The host withheld 28, 27 and 127 vCPU seconds from the rounds of `b72cdbf0`, and 9, 46 and 104 from those of `46f284b6`.
+
+| seed | strategy | `b72cdbf0`: effect | operator | gap | `46f284b6`: effect | operator | gap |
+| --- | --- | --- | ---: | ---: | --- | ---: | ---: |
+| 15301 | `2-padded-chain` | 74.1/100.8/134 | 107 | 60 | 68.7/104.6/399 | 112 | 307 |
+| 15302 | | 72.2/103.6/338 | 110 | 222 | 72.0/105.1/429 | 114 | 339 |
+| 15303 | | 70.5/105.5/307 | 108 | 213 | 70.9/105.7/313 | 112 | 219 |
+| 15301 | `2-late-commands` | 68.8/109.4/263 | 133 | 110 | 68.3/103.1/233 | 111 | 100 |
+| 15302 | | 72.2/108.7/207 | 132 | 69 | 72.2/102.7/220 | 115 | 72 |
+| 15303 | | 71.6/116.8/226 | 131 | 78 | 70.5/105.8/262 | 114 | 120 |
+| 15302 | inflated | 72.9/103.5/188 | 122 | 42 | 73.3/101.7/193 | 109 | 51 |
+| 15303 | | 70.5/106.0/183 | 118 | 48 | 71.1/104.8/176 | 115 | 51 |
+
+`2-padded-chain` gave a slower slowest command than on 0.4.0 in all four pairs. That was not profiled.
+
+## The peers
+
+`bin/quorate-bench --seed 15301 --duration 10s --setup-timeout 3m --peak-duration 3s --clients 4096,16384` ran once for each commit, at the end of the first round above. Each cell has `b72cdbf0`'s run first, and then `46f284b6`'s.
+Every command took effect, and no payload failed.
+
+| | Quorate | SwarmKit 2.1.3 |
+| --- | --- | --- |
+| setup, s | 0.8, 0.7 | 82.6, 77.8 |
+| ack p50/p99 | 2.9/4.9, 2.6/5.1 | 738/11,300, 180/8,500 |
+| effect p50/p99 | 3.1/5.2, 2.9/5.5 | 6,300/25,300, 3,100/21,100 |
+| cores, busiest manager/all | 1.00/3.94, 0.98/3.87 | 2.06/3.61, 2.08/3.84 |
+| MiB, largest manager/all | 299/1,177, 259/1,021 | 1,051/2,337, 1,067/2,366 |
+
+| | Quorate's core | CometBFT 1.0.1 | etcd 3.7.4 |
+| --- | --- | --- | --- |
+| ack p50/p99 at 400/s | 2.2/3.8, 2.2/3.9 | 22.2/31.6, 21.3/30.5 | 2.1/3.6, 2.0/3.4 |
+| peak, thousands/s | 734, 593 | 37, 41 | 56, 48 |
+| ack p99 at the peak | 53, 64 | 562, 584 | 166, 181 |
+
+The core's peak is 19% lower, but the same etcd also lost 15% between the two runs, so one pair does not show a regression.
+
+## 64 proxies
+
+`BenchmarkCommandsBesideSwarmViews` ran with `-benchtime 3x` at `46f284b6`, on another machine: a 32-core Xeon with a load average of 56. With 64 networks, the command p99 was 15.8 ms with the proxies and 16.1 without,
+and the oldest view was 2.1 s old. With one network, so that each proxy sees all 30,000 tasks, the figures were 25.6 ms, 13.7 ms and 6.3 s. Such proxies therefore do slow commands in that one process.
 
 ## The first version
 
