@@ -17,6 +17,8 @@ const (
 	// Level5GenesisVersion marks a restore that raises its backup to feature level 5 if it can, and otherwise to level 4.
 	// Releases up to 0.4.0 refuse it, for the same reason.
 	Level5GenesisVersion = 3
+	// Level6GenesisVersion does the same for feature level 6. Releases up to 0.5.0 refuse it.
+	Level6GenesisVersion = 4
 	trustChainVersion    = 1
 )
 
@@ -35,9 +37,9 @@ func NewTrust(encodedGenesis []byte) (*Trust, error) {
 	if err := genesis.UnmarshalVT(encodedGenesis); err != nil {
 		return nil, fmt.Errorf("genesis: %w", err)
 	}
-	isRaising := genesis.FormatVersion == RaisingGenesisVersion || genesis.FormatVersion == Level5GenesisVersion
+	isRaising := genesis.FormatVersion >= RaisingGenesisVersion && genesis.FormatVersion <= Level6GenesisVersion
 	if genesis.FormatVersion != GenesisVersion && (!isRaising || len(genesis.RestoredSnapshotDigest) == 0) {
-		return nil, fmt.Errorf("genesis has format version %d, expected %d, or up to %d for a restore", genesis.FormatVersion, GenesisVersion, Level5GenesisVersion)
+		return nil, fmt.Errorf("genesis has format version %d, expected %d, or up to %d for a restore", genesis.FormatVersion, GenesisVersion, Level6GenesisVersion)
 	}
 	managers, err := NewManagers(HashGenesis(encodedGenesis), genesis.Managers)
 	if err != nil {

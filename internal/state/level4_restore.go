@@ -13,13 +13,16 @@ func (s *State) raiseRestoredLevel(genesis *api.Genesis) {
 	var raise request
 	previousLevel := s.membership.FeatureLevel
 	switch {
-	case genesis.GetFormatVersion() == certificate.Level5GenesisVersion && s.IsBelowLevel5():
+	case genesis.GetFormatVersion() >= certificate.Level5GenesisVersion && s.IsBelowLevel5():
 		*s = *s.forkAtLevel4(&raise)
 		// The restored cluster can be raised once the obstacles are gone.
 		_ = s.raiseToLevel5(&raise)
 	case genesis.GetFeatureLevel() >= 4 && s.IsBelowLevel4() && s.hasLevel4Volumes():
 		// Release 0.4.0 raises only these backups.
 		s.raiseFeatureLevel(&raise, 4)
+	}
+	if genesis.GetFormatVersion() == certificate.Level6GenesisVersion && s.membership.FeatureLevel == 5 {
+		s.raiseFeatureLevel(&raise, 6)
 	}
 	if level := s.membership.FeatureLevel; level != previousLevel {
 		s.appendEvent(eventClassAccess, &api.Event{

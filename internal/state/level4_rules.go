@@ -8,7 +8,7 @@ import (
 
 // level4Rules has the rules in which feature level 4 differs from level 5. Level 4 has no owners of events, no tombstones and no
 // volume objects.
-type level4Rules struct{ currentRules }
+type level4Rules struct{ level5Rules }
 
 func (s level4Rules) storeFleetEvents(effects orchestrator.Effects) {
 	for _, effect := range effects.Events {
@@ -36,7 +36,7 @@ func (level4Rules) needsVolumeAdmission(*api.Operation) bool { return false }
 
 func (level4Rules) admitVolumes(*State, *request) error { return nil }
 
-type level4ContextRules struct{ currentContextRules }
+type level4ContextRules struct{ level5ContextRules }
 
 func (level4ContextRules) admitsEarlyPause(*Command, signer) bool { return false }
 

@@ -14,6 +14,9 @@ func (c *clusterContext) IsBelowLevel4() bool { return c.membership.FeatureLevel
 // IsBelowLevel5 reports whether the cluster is at a feature level that lacks the behavior of level 5.
 func (c *clusterContext) IsBelowLevel5() bool { return c.membership.FeatureLevel < 5 }
 
+// IsBelowLevel6 reports whether the cluster is at a feature level that lacks the behavior of level 6.
+func (c *clusterContext) IsBelowLevel6() bool { return c.membership.FeatureLevel < 6 }
+
 // typeByLevel holds the pinned schema of one message type at each feature level. Index 0 is unused.
 type typeByLevel [FeatureLevel + 1]*schema.Message
 

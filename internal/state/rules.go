@@ -57,7 +57,7 @@ func (s *State) getRules() rules {
 	var level1 level1Rules
 	level1.State = s
 	return store.SelectByLevel[rules](s.membership.FeatureLevel,
-		level1, level1.level2Rules, level1.level3Rules, level1.level4Rules, level1.currentRules)
+		level1, level1.level2Rules, level1.level3Rules, level1.level4Rules, level1.level5Rules, level1.currentRules)
 }
 
 // contextRules has the rules that the controllers call, which need no table.
@@ -75,7 +75,7 @@ func (c *clusterContext) getContextRules() contextRules {
 	var level2 level2ContextRules
 	level2.clusterContext = c
 	return store.SelectByLevel[contextRules](c.membership.FeatureLevel,
-		level2, level2, level2.level3ContextRules, level2.level4ContextRules, level2.currentContextRules)
+		level2, level2, level2.level3ContextRules, level2.level4ContextRules, level2.level5ContextRules, level2.currentContextRules)
 }
 
 // stateFormat has the sizes that differ between the feature levels.
@@ -94,6 +94,7 @@ var formatsByLevel = [FeatureLevel + 1]stateFormat{
 	3: {missingTableCount: 5, streamCount: history.Level4StreamCount, maxConditionBytes: statepb.Level4MaxConditionBytes},
 	4: {missingTableCount: 5, streamCount: history.Level4StreamCount, maxConditionBytes: statepb.Level4MaxConditionBytes},
 	5: {streamCount: history.StreamCount, maxConditionBytes: statepb.MaxConditionBytes},
+	6: {streamCount: history.StreamCount, maxConditionBytes: statepb.MaxConditionBytes},
 }
 
 func (c *clusterContext) getFormat() *stateFormat { return &formatsByLevel[max(c.getSchemaLevel(), 1)] }

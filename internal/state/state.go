@@ -27,7 +27,7 @@ import (
 )
 
 // FeatureLevel is the newest state machine behavior that this release implements.
-const FeatureLevel = 5
+const FeatureLevel = 6
 
 // State is the cluster state after one block. It is safe for concurrent use. Callers must not modify the
 // messages that its methods return.

@@ -54,7 +54,7 @@ func parseRestoreSource(info *client.BackupInfo, snapshot io.Reader) (*RestoreSo
 		return nil, fmt.Errorf("read the state of the backup: %w", err)
 	}
 	source := &RestoreSource{BackupInfo: info}
-	if backupState.IsBelowLevel5() {
+	if backupState.IsBelowLevel6() {
 		source.RaisePlan = backupState.PlanRaise()
 	}
 	return source, nil

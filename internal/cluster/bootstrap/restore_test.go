@@ -53,7 +53,7 @@ func TestInterruptedRestoreResumes(t *testing.T) {
 	}
 }
 
-// Release 0.4.0 refuses a genesis with the format version 3.
+// Release 0.5.0 refuses a genesis with the format version 4.
 func TestOnlyARestoreThatRaisesTheLevelHasANewGenesisVersion(t *testing.T) {
 	cluster, _ := createTestCluster(t)
 	admin, err := client.LoadConfig(cluster.AdminConfigPath)
@@ -64,8 +64,9 @@ func TestOnlyARestoreThatRaisesTheLevelHasANewGenesisVersion(t *testing.T) {
 		mounts          []*api.Mount
 		expectedVersion uint32
 	}{
-		"level 2 with a volume": {2, volumes, 3}, "level 3 with a volume": {3, volumes, 3},
-		"level 3 without volumes": {3, nil, 3}, "level 4 with a volume": {4, volumes, 3}, "level 5 with a volume": {5, volumes, 1},
+		"level 2 with a volume": {2, volumes, 4}, "level 3 with a volume": {3, volumes, 4},
+		"level 3 without volumes": {3, nil, 4}, "level 4 with a volume": {4, volumes, 4}, "level 5 with a volume": {5, volumes, 4},
+		"level 6 with a volume": {6, volumes, 1},
 	} {
 		t.Run(name, func(t *testing.T) {
 			chain := managertest.NewChainAtLevel(t, test.level)

@@ -21,7 +21,7 @@ import (
 
 func TestRollingUpgradeLosesNoCommandAndRestartsNoTask(t *testing.T) {
 	t.Parallel()
-	c := startRelease(t, release.Level4Commit)
+	c := startRelease(t, release.Level5Commit)
 	load, signals := c.startLoad(c.createThroughCLI, c.createThroughClient), []syscall.Signal{syscall.SIGTERM, syscall.SIGKILL}
 	for index, name := range slices.Concat(managerNames, workerNames[:1]) {
 		c.upgradeProcess(name, signals[index%2])
@@ -53,7 +53,7 @@ func TestRollingUpgradeLosesNoCommandAndRestartsNoTask(t *testing.T) {
 // One manager of each release loses its data while its three peers run the other release.
 func TestManagersOfBothReleasesCatchUpFromEachOther(t *testing.T) {
 	t.Parallel()
-	c := startRelease(t, release.Level4Commit)
+	c := startRelease(t, release.Level5Commit)
 	load := c.startLoad(c.createThroughClient)
 	// The logs no longer reach back to the genesis after four snapshots.
 	for revision := range 60 {
@@ -87,7 +87,7 @@ func TestManagersOfBothReleasesCatchUpFromEachOther(t *testing.T) {
 
 func TestDrainWaitsForTheTasksOfThePreviousRelease(t *testing.T) {
 	t.Parallel()
-	c := startRelease(t, release.Level4Commit)
+	c := startRelease(t, release.Level5Commit)
 	c.deployProbe(c.oldBinary)
 	c.runProgram(c.newBinary, append([]string{"node", "drain"}, workerNames...)...)
 	for _, name := range workerNames {
@@ -114,7 +114,9 @@ func (c *processCluster) raiseFeatureLevel() {
 // No manager of the old release is left to catch up from, so each data directory must open by itself.
 func TestDataBackupAndReceiptsOfEveryKilledReleaseOpen(t *testing.T) {
 	t.Parallel()
-	for name, commit := range map[string]string{"0.1.0": release.Level1Commit, "0.2.0": release.Level2Commit, "0.3.0": release.Level3Commit, "0.4.0": release.Level4Commit} {
+	for name, commit := range map[string]string{
+		"0.1.0": release.Level1Commit, "0.2.0": release.Level2Commit, "0.3.0": release.Level3Commit, "0.4.0": release.Level4Commit, "0.5.0": release.Level5Commit,
+	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			c := startRelease(t, commit)

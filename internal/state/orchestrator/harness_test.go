@@ -49,7 +49,7 @@ type simulation struct {
 
 var regions = []string{"north", "east", "south", "west"}
 
-const newestFeatureLevel = 5
+const newestFeatureLevel = 6
 
 // level1Reporter makes the simulations that it is passed to start at feature level 1.
 type level1Reporter struct{ reporter }
@@ -63,6 +63,9 @@ type level3Reporter struct{ reporter }
 // level4Reporter does the same for feature level 4.
 type level4Reporter struct{ reporter }
 
+// level5Reporter does the same for feature level 5.
+type level5Reporter struct{ reporter }
+
 func getFeatureLevel(t reporter) uint32 {
 	switch t.(type) {
 	case level1Reporter:
@@ -73,6 +76,8 @@ func getFeatureLevel(t reporter) uint32 {
 		return 3
 	case level4Reporter:
 		return 4
+	case level5Reporter:
+		return 5
 	}
 	return newestFeatureLevel
 }

@@ -91,7 +91,7 @@ func (c level3TaskRules) isOverdue(t *store.Task) bool {
 
 func (level3TaskRules) chargeVolumeCheck(*store.Template, uint32) {}
 
-type level3RolloutRules struct{ currentRolloutRules }
+type level3RolloutRules struct{ level5RolloutRules }
 
 func (level3RolloutRules) awaitsNewSlots(*store.Service) bool { return false }
 

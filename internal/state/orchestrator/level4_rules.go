@@ -9,7 +9,7 @@ import (
 
 // This file has the rules in which feature level 4 differs from level 5, apart from volumes and deadlines. See rules.go.
 
-type level4OrchestratorRules struct{ currentOrchestratorRules }
+type level4OrchestratorRules struct{ level5OrchestratorRules }
 
 func (level4OrchestratorRules) normalizeService(requested *api.ServiceSpec) (*api.ServiceSpec, error) {
 	next, err := spec.NormalizeServiceAtLevel4(requested)
@@ -27,7 +27,7 @@ func (level4OrchestratorRules) offerAlternateCredentials(*api.TaskSpec, ...*api.
 // hasCommandBehindBatch is false, so the rollout always precedes moves and placements.
 func (level4OrchestratorRules) hasCommandBehindBatch(*store.Service) bool { return false }
 
-type level4RevisionRules struct{ currentRevisionRules }
+type level4RevisionRules struct{ level5RevisionRules }
 
 func (c level4RevisionRules) makeRevision(number uint64, _ *store.Service, nextSpec *api.ServiceSpec, _ *api.Cause) *api.Revision {
 	return &api.Revision{Revision: number, Spec: nextSpec, CreatedAtMs: c.store.TimeMs}
@@ -42,7 +42,7 @@ func (c level4RevisionRules) retryUnplacedSlots(s *store.Service) {
 	}
 }
 
-type level4TaskRules struct{ currentTaskRules }
+type level4TaskRules struct{ level5TaskRules }
 
 // isPlacementUpdate ignores the revision of the successor.
 func (c level4TaskRules) isPlacementUpdate(s *store.Service, predecessor *store.Task, _ *store.ParsedRevision) bool {
@@ -52,7 +52,7 @@ func (c level4TaskRules) isPlacementUpdate(s *store.Service, predecessor *store.
 func (level4TaskRules) mayMoveBack(*store.Service) bool { return false }
 
 // level4ReplicaRules gives free resources to the service that is reconciled first, whether or not it is global.
-type level4ReplicaRules struct{ currentReplicaRules }
+type level4ReplicaRules struct{ level5ReplicaRules }
 
 func (level4ReplicaRules) awaitsGlobalScan(*store.Service) bool { return false }
 
@@ -65,7 +65,7 @@ func (c level4ReplicaRules) keepsEvictedSlot(s *store.Service, sl store.Slot, w 
 	return s.Config.Spec.GetRestart().GetCondition() != api.RestartCondition_RESTART_CONDITION_ANY && c.currentReplicaRules.keepsEvictedSlot(s, sl, w)
 }
 
-type level4WorkerRules struct{ currentWorkerRules }
+type level4WorkerRules struct{ level5WorkerRules }
 
 func (c level4WorkerRules) makeUpStatus(w *store.Worker) store.WorkerStatus {
 	next := c.currentWorkerRules.makeUpStatus(w)

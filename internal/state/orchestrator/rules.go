@@ -31,17 +31,23 @@ func (o *Orchestrator) selectRules() {
 
 	level := o.store.FeatureLevel
 	o.rules = store.SelectByLevel[orchestratorRules](level,
-		own, own.level2OrchestratorRules, own.level3OrchestratorRules, own.level4OrchestratorRules, own.currentOrchestratorRules)
+		own, own.level2OrchestratorRules, own.level3OrchestratorRules, own.level4OrchestratorRules, own.level5OrchestratorRules,
+		own.currentOrchestratorRules)
 	o.revisions.rules = store.SelectByLevel[revisionRules](level,
-		revisions, revisions.level2RevisionRules, revisions.level3RevisionRules, revisions.level4RevisionRules, revisions.currentRevisionRules)
+		revisions, revisions.level2RevisionRules, revisions.level3RevisionRules, revisions.level4RevisionRules, revisions.level5RevisionRules,
+		revisions.currentRevisionRules)
 	o.tasks.rules = store.SelectByLevel[taskRules](level,
-		tasks, tasks.level2TaskRules, tasks.level3TaskRules, tasks.level4TaskRules, tasks.currentTaskRules)
+		tasks, tasks.level2TaskRules, tasks.level3TaskRules, tasks.level4TaskRules, tasks.level5TaskRules,
+		tasks.currentTaskRules)
 	o.rollouts.rules = store.SelectByLevel[rolloutRules](level,
-		rollouts, rollouts.level2RolloutRules, rollouts.level3RolloutRules, rollouts.currentRolloutRules, rollouts.currentRolloutRules)
+		rollouts, rollouts.level2RolloutRules, rollouts.level3RolloutRules, rollouts.level5RolloutRules, rollouts.level5RolloutRules,
+		rollouts.currentRolloutRules)
 	o.replicas.rules = store.SelectByLevel[replicaRules](level,
-		replicas, replicas.level2ReplicaRules, replicas.level3ReplicaRules, replicas.level4ReplicaRules, replicas.currentReplicaRules)
+		replicas, replicas.level2ReplicaRules, replicas.level3ReplicaRules, replicas.level4ReplicaRules, replicas.level5ReplicaRules,
+		replicas.currentReplicaRules)
 	o.workers.rules = store.SelectByLevel[workerRules](level,
-		workers, workers.level2WorkerRules, workers.level3WorkerRules, workers.level4WorkerRules, workers.currentWorkerRules)
+		workers, workers.level2WorkerRules, workers.level3WorkerRules, workers.level4WorkerRules, workers.level5WorkerRules,
+		workers.currentWorkerRules)
 }
 
 type currentOrchestratorRules struct{ *Orchestrator }

@@ -18,7 +18,7 @@ import (
 )
 
 // NewestReleasedLevel is the highest level whose schema and golden hashes are final. A release raises it.
-const NewestReleasedLevel = 4
+const NewestReleasedLevel = 5
 
 var (
 	//go:embed level1.txt
@@ -31,8 +31,10 @@ var (
 	level4Additions string
 	//go:embed level5.txt
 	level5Additions string
+	//go:embed level6.txt
+	level6Additions string
 
-	additionsByLevel = []string{1: level1Additions, 2: level2Additions, 3: level3Additions, 4: level4Additions, 5: level5Additions}
+	additionsByLevel = []string{1: level1Additions, 2: level2Additions, 3: level3Additions, 4: level4Additions, 5: level5Additions, 6: level6Additions}
 )
 
 // Message is a message type at one feature level.

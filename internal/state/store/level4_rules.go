@@ -8,7 +8,7 @@ import (
 )
 
 // level4Rules has the rules in which feature level 4 differs from level 5.
-type level4Rules struct{ currentRules }
+type level4Rules struct{ level5Rules }
 
 // findKeyCollision also compares the directory.MACPrefixLength bytes from which container workers derive their MAC addresses.
 func (st level4Rules) findKeyCollision(key string, runtime api.Runtime) *api.WorkerSpec {

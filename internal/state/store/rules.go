@@ -37,10 +37,10 @@ type currentRules struct{ *Store }
 func (st *Store) getRules() rules {
 	var level2 level2Rules
 	level2.Store = st
-	return SelectByLevel[rules](st.FeatureLevel, level2, level2, level2.level3Rules, level2.level4Rules, level2.currentRules)
+	return SelectByLevel[rules](st.FeatureLevel, level2, level2, level2.level3Rules, level2.level4Rules, level2.level5Rules, level2.currentRules)
 }
 
 // SelectByLevel returns the argument for featureLevel. A store without a level counts as level 1.
-func SelectByLevel[T any](featureLevel uint32, level1, level2, level3, level4, current T) T {
-	return [...]T{level1, level1, level2, level3, level4, current}[min(featureLevel, 5)]
+func SelectByLevel[T any](featureLevel uint32, level1, level2, level3, level4, level5, current T) T {
+	return [...]T{level1, level1, level2, level3, level4, level5, current}[min(featureLevel, 6)]
 }

@@ -16,11 +16,12 @@ const (
 	Level2Commit = "4e8f58e699001a87c0fdb26f7c0a8b05078d2b44"
 	Level3Commit = "5f91c20454f8033fbb2ad72ef8be7bd6a1b3412c"
 	Level4Commit = "b72cdbf0ccd1908a9bd84aee54be7e5c4846d0a0"
+	Level5Commit = "1a39c0b64a6696e1c7375ac49e0d78491f543d32"
 )
 
 // RunForEachRelease runs test as a subtest for the source of each release.
 func RunForEachRelease(t *testing.T, test func(t *testing.T, sourceDirectory string)) {
-	for name, commit := range map[string]string{"0.1.0": Level1Commit, "0.2.0": Level2Commit, "0.3.0": Level3Commit, "0.4.0": Level4Commit} {
+	for name, commit := range map[string]string{"0.1.0": Level1Commit, "0.2.0": Level2Commit, "0.3.0": Level3Commit, "0.4.0": Level4Commit, "0.5.0": Level5Commit} {
 		t.Run(name, func(t *testing.T) { test(t, ExtractCommit(t, commit)) })
 	}
 }

@@ -165,7 +165,7 @@ func newBackupRestoreCommand(a *app.App) *cobra.Command {
 		if err != nil {
 			return err
 		}
-		if config.Trust.Genesis().FormatVersion == certificate.Level5GenesisVersion {
+		if config.Trust.Genesis().FormatVersion == certificate.Level6GenesisVersion {
 			printRestorePlan(a, source.RaisePlan)
 		}
 		trustPath := filepath.Join(*directory, bootstrap.TrustFile)

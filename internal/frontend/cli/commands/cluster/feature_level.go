@@ -13,6 +13,7 @@ import (
 	"github.com/quorate/quorate/internal/frontend/cli/app"
 	"github.com/quorate/quorate/internal/frontend/cli/flagvalue"
 	"github.com/quorate/quorate/internal/frontend/cli/output"
+	"github.com/quorate/quorate/internal/state"
 )
 
 // NewFeatureLevelCommand returns `quorate feature-level`.
@@ -79,9 +80,9 @@ func describeRaisePlan(plan *api.RaisePlan, includesLosses bool) (lines []string
 
 // printRestorePlan says what the restore of a backup below the newest feature level converts.
 func printRestorePlan(a *app.App, plan *api.RaisePlan) {
-	level := api.VolumeObjectsFeatureLevel
+	level := state.FeatureLevel
 	if len(plan.GetObstacles()) > 0 {
-		level--
+		level = api.VolumeObjectsFeatureLevel - 1
 	}
 	output.PrintLine(a.Stderr, "The backup is restored at feature level %d, so every manager, worker and client needs this release. "+
 		"To return to an earlier release, run its `quorate backup restore` with another --output-dir.", level)
@@ -90,7 +91,7 @@ func printRestorePlan(a *app.App, plan *api.RaisePlan) {
 			"If the old cluster was raised, restore a later backup.", level, api.VolumeObjectsFeatureLevel)
 	}
 	for _, obstacle := range plan.GetObstacles() {
-		output.PrintLine(a.Stderr, "Before `quorate feature-level %d`: %s", api.VolumeObjectsFeatureLevel, obstacle)
+		output.PrintLine(a.Stderr, "Before `quorate feature-level %d`: %s", state.FeatureLevel, obstacle)
 	}
 	for _, line := range describeRaisePlan(plan, true) {
 		output.PrintLine(a.Stderr, "Note: %s", line)
