@@ -12,7 +12,7 @@ import (
 )
 
 // ErrUnsupported is wrapped by Application.Execute if this release cannot execute the block, which may be
-// valid. The manager stops and keeps its data.
+// valid. The manager stops and keeps its data. Application.ReadSnapshot wraps it for the state of a later release.
 var ErrUnsupported = errors.New("this release cannot execute the block")
 
 // ErrPanicked is wrapped by Application.Execute if the execution has panicked. The block may be valid, and other

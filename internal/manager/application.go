@@ -2,6 +2,8 @@ package manager
 
 import (
 	"bytes"
+	"errors"
+	"fmt"
 	"io"
 	"time"
 
@@ -83,7 +85,9 @@ func (w *pausingWriter) Write(data []byte) (int, error) {
 
 func (a application) ReadSnapshot(reader io.Reader, assignmentsRoot certificate.Hash) (blockExecution, error) {
 	restored, err := state.ReadSnapshot(reader)
-	if err != nil {
+	if errors.Is(err, state.ErrOutdatedRelease) {
+		return blockExecution{}, fmt.Errorf("%w: %w", consensus.ErrUnsupported, err)
+	} else if err != nil {
 		return blockExecution{}, err
 	}
 	return newExecution(&blockState{state: restored.MatchAssignmentsRoot(assignmentsRoot)}), nil

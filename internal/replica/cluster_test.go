@@ -37,11 +37,16 @@ type testApplication struct {
 	gossip  atomic.Pointer[string]
 
 	hasReadSnapshot atomic.Bool
+	manager         *testManager
 }
 
 func (a *testApplication) ReadSnapshot(reader io.Reader, assignmentsRoot certificate.Hash) (ledger.Execution, error) {
 	a.hasReadSnapshot.Store(true)
-	return a.Ledger.ReadSnapshot(reader, assignmentsRoot)
+	execution, err := a.Ledger.ReadSnapshot(reader, assignmentsRoot)
+	if err == nil && a.manager.checkSnapshot != nil {
+		err = a.manager.checkSnapshot(execution.State)
+	}
+	return execution, err
 }
 
 // blockingGossip makes ReceiveGossip block until the test ends.
@@ -73,6 +78,8 @@ type testManager struct {
 	// wrapConnection wraps each dialed and accepted connection.
 	wrapConnection func(net.Conn) net.Conn
 	lacksGenesis   bool
+	// checkSnapshot, if set, can fail the read of a snapshot.
+	checkSnapshot func(*ledger.State) error
 
 	application *testApplication
 	replica     *Replica
@@ -158,7 +165,7 @@ func (c *testCluster) startManagers(indexes ...int) {
 			return manager.wrapConnection(connection), nil
 		})
 		logger := slog.New(slog.NewTextHandler(c.t.Output(), nil)).With("name", manager.name)
-		manager.application = &testApplication{Ledger: &ledger.Ledger{SnapshotPadding: c.snapshotBytes, LacksGenesis: manager.lacksGenesis, OnCommit: manager.onCommit}, cluster: c}
+		manager.application = &testApplication{Ledger: &ledger.Ledger{SnapshotPadding: c.snapshotBytes, LacksGenesis: manager.lacksGenesis, OnCommit: manager.onCommit}, cluster: c, manager: manager}
 		manager.registry = prometheus.NewRegistry()
 		replica, err := New(Config{
 			Keys: manager.keys, DataDirectory: manager.dataDirectory, Network: network,

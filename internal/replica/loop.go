@@ -106,7 +106,7 @@ func (l *eventLoop) runNode() error {
 			describedAt = now
 			l.replica.description.Store(&description{
 				status: l.node.Describe(), statistics: *l.statistics, trust: l.replica.GetStatus().Trust, congestedPeers: l.node.ListCongestedPeers(),
-				findReplacedIndex: l.replica.hooks.FindReplacedIndex,
+				findReplacedIndex: l.replica.hooks.FindReplacedIndex, unreadableSnapshotCount: l.node.CountUnreadableSnapshots(),
 			})
 		}
 		if !resumeAt.IsZero() && resumeAt.Before(wakeAt) {

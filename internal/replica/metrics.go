@@ -45,6 +45,8 @@ type description struct {
 	// findReplacedIndex is Hooks.FindReplacedIndex.
 	findReplacedIndex func(epoch uint64) (index int, isKnown bool)
 	congestedPeers    consensus.PeerSet
+
+	unreadableSnapshotCount int
 }
 
 func (d *description) findPeer(index int) *api.PeerStatus {
@@ -125,6 +127,8 @@ func newMetrics(describe func() *description) *metrics {
 	addGauge("height", "The committed height.", nil, func(d *description) float64 { return float64(d.status.Height) })
 	addGauge("timeout_seconds", "The timeout of the current view.", nil, func(d *description) float64 { return float64(d.status.TimeoutMs) / 1e3 })
 	addGauge("evidence", "Stored proofs of conflicting signatures.", nil, func(d *description) float64 { return float64(len(d.status.Evidence)) })
+	addGauge("unreadable_snapshots", "Intact snapshots that did not load at the start, and that no readable one supersedes.", nil,
+		func(d *description) float64 { return float64(d.unreadableSnapshotCount) })
 	for index := range certificate.ManagerCount {
 		labels := prometheus.Labels{"peer": strconv.Itoa(index)}
 		addGauge("peer_proven_faulty", "1 if stored evidence proves that the manager with this index signed conflicting messages.", labels,

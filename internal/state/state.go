@@ -14,6 +14,7 @@ package state
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 
 	"github.com/quorate/quorate/api"
@@ -79,9 +80,12 @@ func New(trust *certificate.Trust) (*State, error) {
 	return s.applyGenesis(trust, level)
 }
 
+// ErrOutdatedRelease ends the error for a state that needs a later release.
+var ErrOutdatedRelease = errors.New("upgrade it")
+
 func checkLevelSupported(level uint32) error {
 	if level > FeatureLevel {
-		return fmt.Errorf("the cluster has feature level %d, and this release supports %d: upgrade it", level, FeatureLevel)
+		return fmt.Errorf("the cluster has feature level %d, and this release supports %d: %w", level, FeatureLevel, ErrOutdatedRelease)
 	}
 	return nil
 }

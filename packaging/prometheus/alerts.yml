@@ -67,6 +67,14 @@ groups:
           summary: Manager {{ $labels.instance }} has no connection from {{ $value }} of its concentrators.
           description: Their workers use the others, or the manager itself. The concentrator's /readyz gives the reason.
 
+      - alert: QuorateSnapshotUnreadable
+        expr: quorate_consensus_unreadable_snapshots{job=~"quorate-manager.*"} > 0
+        labels:
+          severity: critical
+        annotations:
+          summary: Manager {{ $labels.instance }} could not load {{ $value }} of its intact snapshots.
+          description: The other managers' snapshots and new backups may be unreadable too. Restart no other manager until this alert ends, which it does with the next readable snapshot.
+
       - alert: QuorateManagerNotReady
         expr: up{job=~"quorate-manager.*"} unless on (job, instance) quorate_manager_ready{job=~"quorate-manager.*"} == 1
         for: 5m

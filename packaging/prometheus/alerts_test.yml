@@ -338,3 +338,17 @@ tests:
         exp_samples:
           - labels: '{instance="a"}'
             value: 1
+
+  - name: a snapshot is unreadable
+    interval: 1m
+    input_series:
+      - series: quorate_consensus_unreadable_snapshots{job="quorate-manager", instance="a"}
+        values: 0 1x10
+      - series: quorate_consensus_unreadable_snapshots{job="quorate-manager", instance="b"}
+        values: 0 1 0x10
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertname="QuorateSnapshotUnreadable", alertstate="firing"})
+        eval_time: 3m
+        exp_samples:
+          - labels: '{instance="a"}'
+            value: 1

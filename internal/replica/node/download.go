@@ -242,6 +242,9 @@ func (n *Node) finishDownload(download *snapshotDownload) {
 		}
 		return func() {
 			if n.installingHeight = 0; !n.stopOnError(err) {
+				if isReplacing {
+					n.snapshots.unreadableHeights = nil
+				}
 				n.stopOnError(n.jumpToSnapshot(download.info, state))
 			}
 		}

@@ -69,7 +69,7 @@ type Config struct {
 	// Throttling is optional. It names the peers that exceed their shares.
 	Throttling *fairshare.Monitor
 	// ReplaceState ignores the stored snapshots, and sets them aside once two peers have provided another. It follows
-	// repeated stops with consensus.ErrDiverged.
+	// repeated stops with consensus.ErrDiverged. Open also sets it if no stored snapshot is readable.
 	ReplaceState bool
 	// ArePayloadsChecked is that of consensus.Config.
 	ArePayloadsChecked bool

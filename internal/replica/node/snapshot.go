@@ -1,15 +1,11 @@
 package node
 
 import (
-	"bufio"
 	"cmp"
-	"errors"
-	"fmt"
 	"io"
 	"slices"
 
 	"github.com/quorate/quorate/internal/consensus"
-	"github.com/quorate/quorate/internal/storage"
 	"github.com/quorate/quorate/internal/wire/peerpb"
 )
 
@@ -78,9 +74,17 @@ func (n *Node) startSnapshotJob() {
 		return
 	}
 	store.queued, store.isWriting = nil, true
+	// The next snapshots may be unreadable too, and must not displace the last readable one and its log.
+	needsCheck := len(store.unreadableHeights) > 0
 	n.runInBackground(func() func() {
+		var err error
+		if needsCheck {
+			err = n.checkReadable(task)
+		}
 		writeState := func(w io.Writer) error { return n.config.Application.WriteSnapshot(task.state, w) }
-		err := store.writeFile(task.info.checkpoint.Height, task.info.offer, writeState)
+		if err == nil {
+			err = store.writeFile(task.info.checkpoint.Height, task.info.offer, writeState)
+		}
 		// The manager goes on voting without the file, so it must be able to attest a peer's copy.
 		hasManifest := err == nil || completeManifest(task.info.offer.Manifest, io.Discard, writeState) == nil
 		return func() {
@@ -106,6 +110,7 @@ func (n *Node) addSnapshot(info *snapshotInfo, retainedCount int) {
 	if !found {
 		store.stored = slices.Insert(store.stored, index, info)
 	}
+	n.setAsideUnreadable(info.checkpoint.Height)
 	n.journal.storeManifest(info.offer.Manifest)
 	attestedHeights := slices.DeleteFunc(n.listAttestedHeights(), n.exceedsPinLimit)
 	pinnedHeights := append(slices.DeleteFunc(n.listPinnedHeights(), n.exceedsPinLimit), attestedHeights...)
@@ -140,55 +145,6 @@ func (n *Node) listPinnedHeights() []uint64 {
 // exceedsPinLimit reports whether the log above height is too large to retain for a peer.
 func (n *Node) exceedsPinLimit(height uint64) bool {
 	return sumSizes(n.log.listFinalAbove(height)) > max(maxPinnedBytes, n.snapshots.getNewestSize())
-}
-
-// restoreSnapshots installs the newest usable snapshot, or else the genesis. It returns the paths of the unusable ones.
-func (n *Node) restoreSnapshots() (unusablePaths []string, err error) {
-	store := &n.snapshots
-	heights, _, err := store.listFiles()
-	if err != nil || n.config.ReplaceState {
-		return nil, err
-	}
-	for _, height := range slices.Backward(heights) {
-		err := n.restoreSnapshot(height)
-		if errors.Is(err, storage.ErrDamaged) {
-			n.config.Logger.Warn("a snapshot is unusable", "height", height, "error", err)
-			unusablePaths = append(unusablePaths, store.getPath(height))
-		} else if err != nil {
-			return nil, err
-		}
-	}
-	if n.core == nil {
-		n.installGenesis()
-	}
-	return unusablePaths, n.failure
-}
-
-// restoreSnapshot verifies and lists a snapshot that is older than those listed. It installs the first.
-func (n *Node) restoreSnapshot(height uint64) error {
-	file, err := storage.OpenSnapshot(n.config.FS, n.snapshots.getPath(height))
-	if err != nil {
-		return err
-	}
-	defer file.Close()
-	info, err := readOffer(file.SectionReader)
-	if err != nil {
-		return fmt.Errorf("snapshot at height %d: %w", height, err)
-	}
-	if err := n.checkClusterID(info.checkpoint.ClusterID); err != nil {
-		return err
-	}
-	if info.checkpoint.Epoch > n.trust.Current().Epoch() {
-		return fmt.Errorf("%w: its epoch %d is newer than the key directory", storage.ErrDamaged, info.checkpoint.Epoch)
-	}
-	if n.snapshots.stored = slices.Insert(n.snapshots.stored, 0, info); n.core != nil {
-		return nil
-	}
-	state, err := decodeState(n.config.Application, info, bufio.NewReader(io.NewSectionReader(file, 0, int64(info.offer.Manifest.Size))))
-	if err != nil {
-		return err
-	}
-	return n.installSnapshot(info, state)
 }
 
 // installSnapshot makes a durable snapshot the committed state.

@@ -48,6 +48,8 @@ type snapshotStore struct {
 	directory string
 	// stored is sorted by height.
 	stored []*snapshotInfo
+	// unreadableHeights has those of the intact files that did not load. They are not in stored.
+	unreadableHeights []uint64
 	// chainWeight is that of the committed chain.
 	chainWeight uint64
 	// tip is the last committed block of which a snapshot can be taken, or zero.

@@ -89,6 +89,9 @@ func (n *Node) explainUnreadiness(phase Phase) string {
 	case PhaseRejoining:
 		return "the manager is rejoining after the loss of its signing journal"
 	case PhaseStarting:
+		if n.core == nil && n.CountUnreadableSnapshots() > 0 {
+			return "the manager cannot load its snapshots, for the reason in its log, and is asking its peers for one"
+		}
 		return "the manager is asking its peers and catching up"
 	}
 	availableCount := 0

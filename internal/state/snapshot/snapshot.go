@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 
 	"github.com/quorate/quorate/api"
@@ -97,7 +98,8 @@ func Read(reader *table.Reader, featureLevel uint32) (*store.Store, error) {
 	l.store.LoadFleetRecord(&record)
 	reader.Fail(l.store.CheckPause())
 	loadSection(reader, 2, 1<<store.SlotNumberBits, decodeService, l.loadService)
-	loadSection(reader, 1, store.MaxWorkerTasks, l.decoder.decodeWorker, l.loadWorker)
+	// The quotas belong to the rules, which differ between the levels. At level 5, a worker can have more than MaxWorkerTasks.
+	loadSection(reader, 1, math.MaxUint32, l.decoder.decodeWorker, l.loadWorker)
 	l.store.Trees.Removals.ReadSnapshot(reader)
 	l.store.Volumes.ReadSnapshot(reader, &record)
 	l.store.ReadCatalog(reader, record.GetVolumes())

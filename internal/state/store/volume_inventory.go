@@ -2,7 +2,6 @@ package store
 
 import (
 	"iter"
-	"slices"
 
 	"github.com/quorate/quorate/internal/state/spec"
 	"github.com/quorate/quorate/internal/wire/statepb"
@@ -79,16 +78,17 @@ func (st *Store) DeleteReportedMarkers(storeID uint32) {
 }
 
 func isValidMarker(marker *statepb.CopyMarker) bool {
+	if !isWellFormedMarker(marker) {
+		return false
+	}
 	numberCount := 0
 	for _, marked := range marker.Volumes {
-		definition := marked.GetDefinition()
 		numberCount += len(marked.Numbers)
-		if spec.CheckVolumeDefinition(definition) != nil || definition.Source != marker.Volumes[0].Definition.Source ||
-			len(marked.Numbers) == 0 || slices.Max(marked.Numbers) > spec.MaxInstanceNumber {
+		if spec.CheckVolumeDefinition(marked.Definition) != nil || marked.Definition.Source != marker.Volumes[0].Definition.Source {
 			return false
 		}
 	}
-	return marker.CopyId != 0 && numberCount > 0 && numberCount <= 2*MaxWorkerTasks && marker.SizeVT() <= maxMarkerBytes
+	return marker.CopyId != 0 && numberCount <= 2*MaxWorkerTasks && marker.SizeVT() <= maxMarkerBytes
 }
 
 // countReportedMarker adds delta times reported, which may be nil, to the inventory of its store.

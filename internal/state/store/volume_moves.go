@@ -189,6 +189,6 @@ func (st *Store) isValidMove(move *statepb.MoveRecord) bool {
 	return len(move.GetOrder().GetCopies()) > 0 && c.GetMove(move.Order.Id) == nil &&
 		source != nil && target != nil && source != target && !source.IsDetached && !target.IsDetached &&
 		!slices.ContainsFunc(move.Order.Copies, func(moved *statepb.MovedCopy) bool {
-			return moved.Marker == nil || !isValidMarker(moved.Marker) || c.GetInstance(moved.InstanceKey) == nil || c.GetCopy(moved.SourceCopyId) == nil || c.FindMove(moved.InstanceKey) != nil
+			return !isWellFormedMarker(moved.Marker) || c.GetInstance(moved.InstanceKey) == nil || c.GetCopy(moved.SourceCopyId) == nil || c.FindMove(moved.InstanceKey) != nil
 		})
 }

@@ -2,8 +2,10 @@ package store
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/internal/state/spec"
 	"github.com/quorate/quorate/internal/state/table"
 	"github.com/quorate/quorate/internal/wire/statepb"
 )
@@ -78,12 +80,20 @@ func (st *Store) ReadCatalog(reader *table.Reader, fleet *statepb.VolumeFleetRec
 	readRecords(reader, "instance", fleet.GetInstanceCount(), c.isValidInstance, st.WriteInstance)
 	readRecords(reader, "fence", fleet.GetFenceCount(), func(fence *statepb.VolumeFenceRecord) bool { return len(fence.Writers) > 0 }, st.WriteFence)
 	readRecords(reader, "marker", fleet.GetMarkerCount(), func(reported *statepb.ReportedMarkerRecord) bool {
-		return reported.Marker != nil && isValidMarker(reported.Marker) && c.GetStore(reported.StoreId) != nil
+		return isWellFormedMarker(reported.Marker) && c.GetStore(reported.StoreId) != nil
 	}, st.WriteReportedMarker)
 	readRecords(reader, "move", fleet.GetMoveCount(), st.isValidMove, st.WriteMove)
 	if reader.Err() == nil && fleet != nil {
 		reader.Fail(st.checkTaskMounts())
 	}
+}
+
+// isWellFormedMarker reports whether marker has the parts that the state machine indexes without a check. A snapshot may hold
+// markers that isValidMarker would not accept from a worker.
+func isWellFormedMarker(marker *statepb.CopyMarker) bool {
+	return len(marker.GetVolumes()) > 0 && !slices.ContainsFunc(marker.Volumes, func(marked *statepb.MarkedVolume) bool {
+		return marked.GetDefinition() == nil || len(marked.Numbers) == 0 || slices.Max(marked.Numbers) > spec.MaxInstanceNumber
+	})
 }
 
 func (st *Store) isValidStore(record *statepb.VolumeStoreRecord) bool {
