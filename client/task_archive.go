@@ -166,7 +166,8 @@ func writeArchive(output io.Writer, source, name string, reportSkip func(name st
 }
 
 func writeArchiveEntry(writer *tar.Writer, source, name string, info fs.FileInfo) (err error) {
-	header := &tar.Header{Name: name, Mode: int64(info.Mode().Perm()), ModTime: info.ModTime().Truncate(time.Second)}
+	// The default format has a size from 8 GiB on only in a PAX record, which BusyBox ignores. It then parses the content as entries.
+	header := &tar.Header{Format: tar.FormatGNU, Name: name, Mode: int64(info.Mode().Perm()), ModTime: info.ModTime().Truncate(time.Second)}
 	switch {
 	case info.IsDir():
 		// Without the final "/.", GNU tar would delete a file or a symbolic link with that name. The owner needs all rights to

@@ -143,3 +143,17 @@ func TestTargetWithoutAFinalNameRequiresADirectory(t *testing.T) {
 		require.Equal(t, expected, requiresDirectory(target), target)
 	}
 }
+
+func TestBusyBoxReadsTheSizeOfAFileOf8GiB(t *testing.T) {
+	busybox, source := prerequisite.RequireProgram(t, "busybox"), t.TempDir()
+	name := strings.Repeat("long-", 40) + "näme"
+	require.NoError(t, errors.Join(os.WriteFile(source+"/"+name, nil, 0o600), os.Truncate(source+"/"+name, 8<<30)))
+	reader, writer := io.Pipe()
+	go func() { writer.CloseWithError(writeArchive(writer, source, ".", nil)) }()
+	defer reader.Close()
+	command := exec.CommandContext(t.Context(), busybox, "tar", "-t", "-v", "-f", "-")
+	command.Stdin = io.LimitReader(reader, 64<<10)
+	output, err := command.CombinedOutput()
+	require.Error(t, err, "tar must notice that the content is incomplete: %s", output)
+	require.Regexp(t, " 8589934592 .* "+name+"\n", string(output))
+}
