@@ -39,6 +39,8 @@ type BackupInfo struct {
 	Digest    certificate.Hash
 	Size      uint64
 	CreatedAt time.Time
+	// Omitted is set only by Client.Salvage. The file does not record it.
+	Omitted []OmittedManager
 }
 
 type backupHeader struct {

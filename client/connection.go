@@ -180,6 +180,8 @@ func (c *Client) handleResponse(index int, source *connection, response *api.Cli
 	c.recordExecutedClaims(index, response.ExecutedCommands)
 }
 
+var errErrorResponse = errors.New("responded with the error")
+
 // callManager sends request to manager index, and returns its response. It waits for the first attempt to connect,
 // and fails at once if that has failed. It sets request.Id and request.CanceledIds.
 func (c *Client) callManager(ctx context.Context, current *epoch, index int, request *api.ClientRequest) (*api.ClientResponse, error) {
@@ -208,7 +210,7 @@ func (c *Client) callManager(ctx context.Context, current *epoch, index int, req
 			return nil, target.failure
 		}
 		if response.Error != "" {
-			return nil, errors.New("responded with the error " + link.QuoteRemoteText(response.Error))
+			return nil, fmt.Errorf("%w %s", errErrorResponse, link.QuoteRemoteText(response.Error))
 		}
 		return response, nil
 	case <-ctx.Done():

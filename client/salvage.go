@@ -3,47 +3,73 @@ package client
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
-	"sync"
-	"time"
+	"slices"
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
-	"github.com/quorate/quorate/internal/async/wait"
 )
 
-// epochAdoptionDelay is the time for a manager to enter the epoch that the client's greeting has proven, and to be dialed again.
-const epochAdoptionDelay = 3 * time.Second
-
-// SalvageBackup is CreateBackup for a cluster that can no longer commit. The backup has every acknowledged command that
-// a reachable honest manager holds, also if no manager has stored its certificate, and may have commands whose outcome
-// was unknown. Two managers attest it. It fails if they cannot obtain a block that may hold an acknowledged command.
-// It also fails if a faulty leader has signed a fork whose branches have conflicting commands: see SalvageBranch.
-func (c *Client) SalvageBackup(ctx context.Context, path string) (info *BackupInfo, err error) {
-	return c.SalvageBranch(ctx, path, "")
+// SalvageOptions configures Salvage.
+type SalvageOptions struct {
+	// Branch selects only that branch of a fork for which this manager has voted. At most one branch has acknowledged
+	// commands. The default is all branches.
+	Branch string
+	// Omit names managers whose votes are not requested, such as a faulty one that never responds.
+	Omit []string
+	// OnWait, unless nil, is called once for each manager for which the salvage waits.
+	OnWait func(managerName string, reason error)
 }
 
-// SalvageBranch is SalvageBackup with only that branch of a fork for which the manager managerName has voted. At most one
-// branch has acknowledged commands. An empty managerName selects all branches.
-func (c *Client) SalvageBranch(ctx context.Context, path, managerName string) (info *BackupInfo, err error) {
+// SalvageBackup is Salvage with the default options.
+func (c *Client) SalvageBackup(ctx context.Context, path string) (*BackupInfo, error) {
+	return c.Salvage(ctx, path, SalvageOptions{})
+}
+
+// SalvageBranch is Salvage with managerName as SalvageOptions.Branch.
+func (c *Client) SalvageBranch(ctx context.Context, path, managerName string) (*BackupInfo, error) {
+	return c.Salvage(ctx, path, SalvageOptions{Branch: managerName})
+}
+
+// Salvage is CreateBackup for a cluster that can no longer commit. The backup has every acknowledged command that
+// a reachable honest manager holds, also if no manager has stored its certificate, and may have commands whose outcome
+// was unknown. It waits until ctx ends for each manager that is starting, and names the others in BackupInfo.Omitted.
+// Two managers attest it. It fails if they cannot obtain a block that may hold an acknowledged command.
+// It also fails if a faulty leader has signed a fork whose branches have conflicting commands: see SalvageOptions.Branch.
+func (c *Client) Salvage(ctx context.Context, path string, options SalvageOptions) (info *BackupInfo, err error) {
 	err = c.retryInEpoch(ctx, func(ctx context.Context, current *epoch) error {
-		base, votes, err := c.collectVotes(ctx, current)
-		if err != nil && current.trust.Current().Epoch() > 1 && wait.Sleep(ctx, epochAdoptionDelay) == nil {
-			base, votes, err = c.collectVotes(ctx, current)
+		managers := current.trust.Current()
+		if err := cmp.Or(checkBackupPath(path), options.checkOmittedNames(managers.Set())); err != nil {
+			return err
 		}
+		replies, err := c.waitForVotes(ctx, current, options)
 		if err != nil {
 			return err
 		}
-		managers, sources := current.trust.Current(), listSalvageSources(base, votes)
-		if managerName != "" {
+		base, votes, err := c.findSalvageBase(current, replies)
+		if err != nil {
+			return err
+		}
+		sources := listSalvageSources(base, votes)
+		if options.Branch != "" {
 			sources = sources[:1]
-			if sources[0], err = sources[0].selectBranch(managers.Set(), managerName); err != nil {
+			if sources[0], err = sources[0].selectBranch(managers.Set(), options.Branch); err != nil {
 				return err
 			}
 		}
 		for _, source := range sources {
 			info, err = c.downloadBackup(ctx, current, source, path)
-			if err == nil || ctx.Err() != nil || len(source.blocks) == 0 {
+			if err == nil {
+				for _, block := range sources[0].blocks {
+					if !slices.ContainsFunc(source.blocks, block.EqualVT) && !votes[block.Voter].GetHasNoCommands() {
+						replies.problems[block.Voter] = errBlockUnavailable
+					}
+				}
+				info.Omitted = replies.listOmitted(managers.Set())
+				return nil
+			}
+			if ctx.Err() != nil || len(source.blocks) == 0 {
 				return err
 			}
 			if len(source.blocks) > 1 {
@@ -69,23 +95,14 @@ type salvageBase struct {
 	holder int
 }
 
-// collectVotes waits for all four managers, so that a quick reply decides nothing. The votes of a manager are nil if it
-// is unreachable, or of a release that does not report them.
-func (c *Client) collectVotes(ctx context.Context, current *epoch) (base salvageBase, votes managerVotes, _ error) {
-	ctx, cancel := context.WithTimeoutCause(ctx, c.readyTimeout, errReadyTimeout)
-	defer cancel()
-	var responses [certificate.ManagerCount]*api.ClientResponse
-	var problems [certificate.ManagerCount]error
-	var group sync.WaitGroup
-	for index := range responses {
-		group.Go(func() {
-			responses[index], problems[index] = c.callManager(ctx, current, index, &api.ClientRequest{Backup: &api.BackupRequest{}})
-		})
-	}
-	group.Wait()
+var errBlockUnavailable = errors.New("no second manager could obtain its last block, which the journals of the other three show to be uncommitted")
+
+// findSalvageBase also returns the votes in replies. Those of a manager are nil if it is omitted, or of a release that
+// does not report them.
+func (c *Client) findSalvageBase(current *epoch, replies voteReplies) (base salvageBase, votes managerVotes, _ error) {
 	replyCount := 0
-	for index, response := range responses {
-		if problems[index] != nil {
+	for index, response := range replies.responses {
+		if replies.problems[index] != nil {
 			continue
 		}
 		replyCount++
@@ -100,7 +117,7 @@ func (c *Client) collectVotes(ctx context.Context, current *epoch) (base salvage
 	}
 	if replyCount < certificate.Witnesses || base.verifiedCheckpoint == nil {
 		summary := fmt.Sprintf("fewer than %d managers hold a certified state", certificate.Witnesses)
-		return base, votes, joinCause(newQuorumError(summary, current.trust.Current(), problems), cmp.Or(context.Cause(ctx), errReadyTimeout))
+		return base, votes, newQuorumError(summary, current.trust.Current(), replies.problems)
 	}
 	return base, votes, nil
 }

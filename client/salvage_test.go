@@ -32,8 +32,12 @@ func TestSalvageRecoversTheStateAfterTwoManagersAreLost(t *testing.T) {
 		if _, err := administrator.CreateBackup(t.Context(), path); !errors.Is(err, client.ErrRefused) {
 			t.Fatalf("CreateBackup without a quorum returned %v, expected a refusal", err)
 		}
-		_, err = administrator.SalvageBackup(t.Context(), path)
+		info, err := administrator.SalvageBackup(t.Context(), path)
 		require.NoError(t, err)
+		require.Len(t, info.Omitted, 2)
+		for index, omitted := range info.Omitted {
+			require.Equal(t, info.Trust.Current().Set().Managers[index].Name, omitted.Name)
+		}
 		content, err := os.ReadFile(path)
 		require.NoError(t, err)
 		var snapshot bytes.Buffer

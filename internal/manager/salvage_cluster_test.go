@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -14,6 +15,7 @@ import (
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/client"
 	"github.com/quorate/quorate/internal/consensus"
+	"github.com/quorate/quorate/internal/manager"
 	"github.com/quorate/quorate/internal/state"
 	"github.com/quorate/quorate/internal/storage"
 	"github.com/quorate/quorate/internal/verify/testcluster"
@@ -32,6 +34,8 @@ type salvageCluster struct {
 	deployHeight atomic.Uint64
 	// isCut drops all messages between managers.
 	isCut atomic.Bool
+	// replayDelay is added to the replay of the log of manager 0.
+	replayDelay atomic.Int64
 }
 
 // shouldSend keeps the certifier's votes and certificates from deployHeight on from its peers. While manager 1 is stopped,
@@ -63,6 +67,10 @@ func startSalvageCluster(t *testing.T, start testcluster.StartFunc) *salvageClus
 		return hookedNetwork{network, func(stream transport.Stream) transport.Stream {
 			return &filteredStream{stream, func(message api.Message) bool { return c.shouldSend(index, message) }}
 		}}
+	}, ConfigureManager: func(index int, config *manager.Config) {
+		if index == 0 {
+			config.InspectExecution = func(state.Block, *state.State, *state.Effects) { time.Sleep(time.Duration(c.replayDelay.Swap(0))) }
+		}
 	}})
 	c.Managers[1].Stop()
 	c.Apply(newDeployOperation(0))
@@ -129,5 +137,41 @@ func TestSalvageFailsUntilASecondManagerCanFetchTheVotedBlock(t *testing.T) {
 		require.ErrorContains(t, err, "may have acknowledged commands")
 		cluster.isCut.Store(false)
 		cluster.requireSalvagedDeploy()
+	})
+}
+
+func TestSalvageWaitsForAManagerThatReadsItsLog(t *testing.T) {
+	testcluster.RunOnVirtualTime(t, func(t *testing.T, start testcluster.StartFunc) {
+		cluster := startSalvageCluster(t, start)
+		cluster.isCut.Store(false)
+		cluster.startManagers(1, 3)
+		cluster.replayDelay.Store(int64(3 * time.Minute))
+		cluster.Managers[0].Start()
+		name, path := cluster.Managers[0].Identity.Name, filepath.Join(t.TempDir(), "backup")
+
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		_, err := cluster.Client.SalvageBackup(ctx, path)
+		require.ErrorContains(t, err, `name it in --omit if it is faulty; manager "`+name+`"`)
+		_, err = cluster.Client.Salvage(t.Context(), path, client.SalvageOptions{Omit: []string{"unknown"}})
+		require.ErrorContains(t, err, `cannot omit manager "unknown"`)
+		info, err := cluster.Client.Salvage(t.Context(), path, client.SalvageOptions{Omit: []string{name}})
+		require.NoError(t, err)
+		require.Equal(t, client.OmittedManager{Name: name, Reason: "omitted on request"}, info.Omitted[0])
+		require.False(t, readBackupState(t, path).Fleet().HasService("web"))
+
+		cluster.requireSalvagedDeploy()
+	})
+}
+
+func TestSalvageWaitsForAManagerWhosePortOpensLate(t *testing.T) {
+	testcluster.RunOnVirtualTime(t, func(t *testing.T, start testcluster.StartFunc) {
+		cluster := startSalvageCluster(t, start)
+		cluster.isCut.Store(false)
+		cluster.startManagers(1, 3)
+		started := make(chan error, 1)
+		time.AfterFunc(3*time.Second, func() { started <- cluster.Managers[0].Manager.Start() })
+		cluster.requireSalvagedDeploy()
+		require.NoError(t, <-started)
 	})
 }

@@ -31,13 +31,19 @@ func NewBackupCommand(a *app.App) *cobra.Command {
 
 func newBackupCreateCommand(a *app.App) *cobra.Command {
 	command := &cobra.Command{Use: "create FILE", Short: "Write a verified backup while the cluster runs", Args: cobra.ExactArgs(1)}
-	waitTimeout := addWaitTimeoutFlag(command, "the download")
+	waitTimeout := addWaitTimeoutFlag(command, "the wait for managers that are starting, and of the download")
 	withoutQuorum := command.Flags().Bool("without-quorum", false,
 		"for a cluster that can no longer commit: take the newest state that the running managers hold, committed or not")
-	branchName := command.Flags().String("branch", "", "with --without-quorum: of the conflicting branches of a fork, take only that of this `manager`")
+	options := client.SalvageOptions{OnWait: func(managerName string, reason error) {
+		output.PrintLine(a.Stderr, "Waiting for manager %s: %v", managerName, reason)
+	}}
+	command.Flags().StringSliceVar(&options.Omit, "omit", nil, "with --without-quorum: do not wait for this `manager`, and lose the commands that only it holds")
+	command.Flags().StringVar(&options.Branch, "branch", "", "with --without-quorum: of the conflicting branches of a fork, take only that of this `manager`")
 	command.PreRunE = func(*cobra.Command, []string) error {
-		if *branchName != "" && !*withoutQuorum {
-			return app.NewUsageError("--branch needs --without-quorum")
+		for _, name := range []string{"branch", "omit"} {
+			if command.Flags().Changed(name) && !*withoutQuorum {
+				return app.NewUsageError("--%s needs --without-quorum", name)
+			}
 		}
 		return nil
 	}
@@ -47,7 +53,7 @@ func newBackupCreateCommand(a *app.App) *cobra.Command {
 		writeBackup := conn.Client.CreateBackup
 		if *withoutQuorum {
 			writeBackup = func(ctx context.Context, path string) (*client.BackupInfo, error) {
-				return conn.Client.SalvageBranch(ctx, path, *branchName)
+				return conn.Client.Salvage(ctx, path, options)
 			}
 		}
 		info, err := writeBackup(ctx, paths[0])
@@ -67,6 +73,12 @@ func printBackup(a *app.App, path string, info *client.BackupInfo) error {
 	document := output.Object{
 		"file": path, "cluster_id": info.Trust.ClusterID(), "epoch": info.Checkpoint.Epoch, "height": info.Checkpoint.Height,
 		"created_at_ms": info.CreatedAt.UnixMilli(), "signer_key": info.Signer, "digest": info.Digest, "size_bytes": info.Size,
+	}
+	if len(info.Omitted) > 0 {
+		document["omitted_managers"] = info.Omitted
+	}
+	for _, manager := range info.Omitted {
+		output.PrintLine(a.Stderr, "Warning: the backup lacks any command that only omitted managers hold. Manager %s is omitted: %s", manager.Name, manager.Reason)
 	}
 	return a.Print(document, func() error {
 		rows := output.NewTable("Backup:", path+" (verified)")
