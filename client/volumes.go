@@ -31,8 +31,8 @@ func (c *Client) MoveVolume(ctx context.Context, move *api.MoveVolume) Outcome {
 	return c.Execute(ctx, &api.Operation{Kind: &api.Operation_MoveVolume{MoveVolume: move}})
 }
 
-// RemoveVolume removes an unused volume, instance or copy, and deletes its data. Host paths, and external, shared and global plugin
-// volumes keep theirs.
+// RemoveVolume removes an unused volume, instance or copy, and deletes its data. Host paths, external, shared and adopted
+// volumes, and those of a plugin that another worker may use, keep theirs.
 func (c *Client) RemoveVolume(ctx context.Context, removal *api.RemoveVolume) Outcome {
 	return c.Execute(ctx, &api.Operation{Kind: &api.Operation_RemoveVolume{RemoveVolume: removal}})
 }

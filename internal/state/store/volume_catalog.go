@@ -260,6 +260,11 @@ func (c *volumeCatalog) ListInstances(first uint64) iter.Seq[*statepb.InstanceRe
 	}
 }
 
+// HasInstances reports whether v, which may be nil, has an instance.
+func (c *volumeCatalog) HasInstances(v *VolumeObject) bool {
+	return v != nil && GetVolumeID(c.SeekInstance(MakeInstanceKey(v.Id, 0)).GetKey()) == v.Id
+}
+
 // FindUnnumberedInstance returns the first unnumbered instance of the volume with volumeID, or nil.
 func (c *volumeCatalog) FindUnnumberedInstance(volumeID uint32) *statepb.InstanceRecord {
 	if instance := c.SeekInstance(MakeUnnumberedKey(volumeID, 0)); GetVolumeID(instance.GetKey()) == volumeID {

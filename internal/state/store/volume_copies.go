@@ -218,7 +218,26 @@ func (st *Store) OrderMarker(id uint64, mayCreate, mayAdopt bool) {
 		Marker: marker, Deletes: c.InstanceKeys.Len() == 0,
 		MayCreate: isNamed && (mayCreate || c.Order.GetMayCreate()), MayAdopt: c.InstanceKeys.Len() > 0 && (mayAdopt || c.Order.GetMayAdopt()),
 	}
+	next.Order.IsSourceInUse = next.Order.Deletes && !st.IsBelowLevel6() && st.hasInstanceWithSource(c.Source)
 	st.WriteCopy(next)
+}
+
+// hasInstanceWithSource reports whether a volume with source has an instance.
+func (st *Store) hasInstanceWithSource(source string) bool {
+	hasInstance := func(name string) bool {
+		st.Block.Cost++
+		v := st.Catalog.FindVolume(name)
+		return v != nil && v.Definition.Source == source && st.Catalog.HasInstances(v)
+	}
+	if hasInstance(source) {
+		return true
+	}
+	for name := range st.Catalog.ListAliases(source) {
+		if hasInstance(name) {
+			return true
+		}
+	}
+	return false
 }
 
 // markInstance adds the instance with key, which is above all that marker has.

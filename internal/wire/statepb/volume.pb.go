@@ -233,9 +233,12 @@ type CopyOrder struct {
 	// The data is the host path, or the engine's volume with the name of the source, and stays in place. If that does not
 	// exist, may_create decides between a new copy and the outcome MISSING.
 	MayAdopt bool `protobuf:"varint,3,opt,name=may_adopt,json=mayAdopt,proto3" json:"may_adopt,omitempty"`
-	// The agent deletes the data, unless it is a host path or an external volume, or another marker covers it, and then the
-	// marker. The outcome is DONE, also if neither exists.
-	Deletes       bool `protobuf:"varint,4,opt,name=deletes,proto3" json:"deletes,omitempty"`
+	// The agent deletes the data, unless no worker has created it, it is an external volume, or another marker covers it, and
+	// then the marker. The outcome is DONE, also if neither exists.
+	Deletes bool `protobuf:"varint,4,opt,name=deletes,proto3" json:"deletes,omitempty"`
+	// With deletes: an instance with the copy's source remains. Its copy may be the same data if the volume has a plugin, so the
+	// agent then keeps the plugin's volume. From feature level 6.
+	IsSourceInUse bool `protobuf:"varint,5,opt,name=is_source_in_use,json=isSourceInUse,proto3" json:"is_source_in_use,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -294,6 +297,13 @@ func (x *CopyOrder) GetMayAdopt() bool {
 func (x *CopyOrder) GetDeletes() bool {
 	if x != nil {
 		return x.Deletes
+	}
+	return false
+}
+
+func (x *CopyOrder) GetIsSourceInUse() bool {
+	if x != nil {
+		return x.IsSourceInUse
 	}
 	return false
 }
@@ -1711,13 +1721,14 @@ const file_internal_wire_statepb_volume_proto_rawDesc = "" +
 	"\n" +
 	"definition\x18\x01 \x01(\v2\x1c.quorate.v1.VolumeDefinitionR\n" +
 	"definition\x12\x18\n" +
-	"\anumbers\x18\x02 \x03(\rR\anumbers\"\x91\x01\n" +
+	"\anumbers\x18\x02 \x03(\rR\anumbers\"\xba\x01\n" +
 	"\tCopyOrder\x12.\n" +
 	"\x06marker\x18\x01 \x01(\v2\x16.quorate.v1.CopyMarkerR\x06marker\x12\x1d\n" +
 	"\n" +
 	"may_create\x18\x02 \x01(\bR\tmayCreate\x12\x1b\n" +
 	"\tmay_adopt\x18\x03 \x01(\bR\bmayAdopt\x12\x18\n" +
-	"\adeletes\x18\x04 \x01(\bR\adeletes\"\x86\x03\n" +
+	"\adeletes\x18\x04 \x01(\bR\adeletes\x12'\n" +
+	"\x10is_source_in_use\x18\x05 \x01(\bR\risSourceInUse\"\x86\x03\n" +
 	"\fVolumeUpdate\x12!\n" +
 	"\fworker_index\x18\x01 \x01(\rR\vworkerIndex\x12(\n" +
 	"\x10store_key_prefix\x18\x02 \x01(\x06R\x0estoreKeyPrefix\x12\x17\n" +

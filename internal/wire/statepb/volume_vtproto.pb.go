@@ -79,6 +79,7 @@ func (m *CopyOrder) CloneVT() *CopyOrder {
 	r.MayCreate = m.MayCreate
 	r.MayAdopt = m.MayAdopt
 	r.Deletes = m.Deletes
+	r.IsSourceInUse = m.IsSourceInUse
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -579,6 +580,9 @@ func (this *CopyOrder) EqualVT(that *CopyOrder) bool {
 		return false
 	}
 	if this.Deletes != that.Deletes {
+		return false
+	}
+	if this.IsSourceInUse != that.IsSourceInUse {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1355,6 +1359,16 @@ func (m *CopyOrder) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsSourceInUse {
+		i--
+		if m.IsSourceInUse {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
 	}
 	if m.Deletes {
 		i--
@@ -2673,6 +2687,9 @@ func (m *CopyOrder) SizeVT() (n int) {
 	if m.Deletes {
 		n += 2
 	}
+	if m.IsSourceInUse {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3607,6 +3624,26 @@ func (m *CopyOrder) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Deletes = bool(v != 0)
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsSourceInUse", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsSourceInUse = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

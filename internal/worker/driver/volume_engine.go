@@ -16,6 +16,9 @@ type VolumeEngine interface {
 	HasVolume(ctx context.Context, mount *api.Mount) (bool, error)
 	// IsLocalVolume reports whether the engine has a volume with name and the local driver.
 	IsLocalVolume(ctx context.Context, name string) (bool, error)
+	// IsCreatedByWorker reports whether the engine has a volume with name that a worker has created. It is false for one that a
+	// worker has only adopted.
+	IsCreatedByWorker(ctx context.Context, name string) (bool, error)
 	// CreateVolume creates the engine's volume of mount unless it exists. It fails if the volume has another driver or other options.
 	CreateVolume(ctx context.Context, mount *api.Mount) error
 	// RemoveVolume removes the engine's volume with name, if it exists. It fails while a container has the volume. It keeps

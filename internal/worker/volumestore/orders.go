@@ -33,7 +33,7 @@ func (s *Store) ExecuteOrder(ctx context.Context, order *statepb.CopyOrder) erro
 		case err != nil:
 			return err
 		case order.Deletes:
-			return s.deleteCopy(ctx, copyID, file)
+			return s.deleteCopy(ctx, order, file)
 		case file != nil && file.Marker != nil:
 			return s.updateMarker(ctx, order, file)
 		case order.MayCreate || order.MayAdopt:
@@ -170,14 +170,16 @@ func (s *Store) createDataDirectory(ctx context.Context, copyID uint64) error {
 }
 
 // deleteCopy removes the marker last, so that a repeated order finds what remains. file may be nil.
-func (s *Store) deleteCopy(ctx context.Context, copyID uint64, file *markerFile) error {
+func (s *Store) deleteCopy(ctx context.Context, order *statepb.CopyOrder, file *markerFile) error {
+	copyID := order.GetMarker().GetCopyId()
 	if file != nil && mayBePruned(file) {
 		s.held.recordCopy(copyID, nil)
 		if err := s.HoldVolumes(ctx); err != nil {
 			return err
 		}
 	}
-	if file != nil && isDeletable(file.Origin) {
+	// A plugin may give the same data to every engine, whatever scope it reports.
+	if file != nil && isDeletable(file.Origin) && (!order.IsSourceInUse || !file.Origin.UsesPlugin()) {
 		defer s.lockSource(file.Origin.Source)()
 		if err := s.removeVolume(ctx, copyID, file); err != nil {
 			return err
@@ -194,12 +196,16 @@ func (s *Store) deleteCopy(ctx context.Context, copyID uint64, file *markerFile)
 	return storage.SyncDirectory(vfs.Default, s.config.Directory)
 }
 
-// removeVolume removes the engine's volume of a copy, and so fails while a container has it.
+// removeVolume removes the engine's volume of a copy, and so fails while a container has it. It keeps a volume that no worker has
+// created, or that another copy covers.
 func (s *Store) removeVolume(ctx context.Context, copyID uint64, file *markerFile) error {
 	if !file.IsInPlace {
 		return s.config.Engine.RemoveVolume(ctx, formatVolumeName(copyID, file))
 	}
 	if otherID, err := s.findOtherCopyInPlace(copyID, file.Origin.Source); err != nil || otherID != 0 {
+		return err
+	}
+	if isCreated, err := s.config.Engine.IsCreatedByWorker(ctx, file.Origin.Source); err != nil || !isCreated {
 		return err
 	}
 	return s.config.Engine.RemoveVolume(ctx, file.Origin.Source)

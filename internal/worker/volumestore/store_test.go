@@ -19,7 +19,9 @@ import (
 // fakeEngine has the volumes and host paths in names.
 type fakeEngine struct {
 	names map[string]bool
-	owner string
+	// foreignNames has the volumes that no worker has created.
+	foreignNames map[string]bool
+	owner        string
 	// heldNames is the argument of the last HoldVolumes.
 	heldNames []string
 	// containerCounts is keyed by owner.
@@ -38,6 +40,10 @@ func (e *fakeEngine) HasVolume(_ context.Context, mount *api.Mount) (bool, error
 }
 
 func (e *fakeEngine) IsLocalVolume(context.Context, string) (bool, error) { return false, nil }
+
+func (e *fakeEngine) IsCreatedByWorker(_ context.Context, name string) (bool, error) {
+	return e.names[name] && !e.foreignNames[name], e.lookupError
+}
 
 func (e *fakeEngine) CreateVolume(_ context.Context, mount *api.Mount) error {
 	e.names[mount.Source] = true

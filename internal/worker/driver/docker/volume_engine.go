@@ -38,6 +38,13 @@ func (e volumeEngine) IsLocalVolume(ctx context.Context, name string) (bool, err
 	return existing != nil && existing.Driver == "local", shortenEngineError(err)
 }
 
+func (e volumeEngine) IsCreatedByWorker(ctx context.Context, name string) (bool, error) {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	existing, err := e.findVolume(ctx, name)
+	return existing != nil && existing.Labels[ownerLabel] != "", shortenEngineError(err)
+}
+
 func (e volumeEngine) CreateVolume(ctx context.Context, specMount *api.Mount) error {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()

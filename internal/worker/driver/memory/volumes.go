@@ -30,6 +30,11 @@ func (e *volumeEngine) IsLocalVolume(_ context.Context, name string) (bool, erro
 	return exists, nil
 }
 
+// IsCreatedByWorker holds for every volume, because nothing else creates one.
+func (e *volumeEngine) IsCreatedByWorker(ctx context.Context, name string) (bool, error) {
+	return e.IsLocalVolume(ctx, name)
+}
+
 func (e *volumeEngine) CreateVolume(_ context.Context, mount *api.Mount) error {
 	e.names.Store(mount.Source, true)
 	return nil

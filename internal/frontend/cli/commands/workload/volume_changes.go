@@ -92,7 +92,8 @@ func newVolumeRemoveCommand(a *app.App) *cobra.Command {
 	command := &cobra.Command{
 		Use: "rm VOLUME[/INSTANCE]...", Aliases: []string{"remove"}, Args: cobra.MinimumNArgs(1),
 		Short: "Remove unused volumes, instances or copies, and delete their data",
-		Long:  "Remove unused volumes, instances or copies, and delete their data. Host paths, and external, shared and global plugin volumes keep theirs.",
+		Long: "Remove unused volumes, instances or copies, and delete their data. Host paths, external, shared and adopted volumes keep\n" +
+			"theirs, as does the volume of a plugin while another worker may use it. `docker volume rm` on the worker deletes those.",
 		Example: "  quorate volume rm shop_data\n  quorate volume rm shop_data/3\n" +
 			"  quorate volume rm shop_data --copy 4f1c09a2b7d3e865",
 	}
