@@ -108,6 +108,9 @@ func (p *directoryPoller) takeRefreshes() []discovery.Refresh {
 }
 
 func (p *directoryPoller) sendRequest() {
+	if consumer, isDataPath := p.config.Endpoints.(discovery.DataPath); isDataPath {
+		consumer.ReleaseExitedTasks(p.mayRunAgain)
+	}
 	// In this order, selections and mark cover the task of each refresh.
 	refreshes := p.takeRefreshes()
 	selections := p.config.Endpoints.ListSelections()

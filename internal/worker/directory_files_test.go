@@ -28,6 +28,15 @@ type fakeDataPath struct {
 	mutex     sync.Mutex
 	views     []discovery.View
 	refreshes []discovery.Refresh
+	// isFirstTaskRetained is the last result of the argument of ReleaseExitedTasks for task 1.
+	isFirstTaskRetained bool
+}
+
+func (d *fakeDataPath) ReleaseExitedTasks(mayRunAgain func(taskID uint64) bool) {
+	isRetained := mayRunAgain(1)
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.isFirstTaskRetained = isRetained
 }
 
 func (*fakeDataPath) ListSelections() []directory.Selection {

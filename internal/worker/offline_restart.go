@@ -49,6 +49,15 @@ func (p *restartPlan) hasExclusiveResources() bool {
 // isReleased reports whether t runs although its exit has been sent, so that the managers may have given its resources away.
 func (t *task) isReleased() bool { return t.Status.Exited && t.restart.hasRun() }
 
+// mayRunAgain reports whether the task with taskID has a plan, or may get one because the driver has not reported its exit yet.
+// The caller does not hold the mutex.
+func (a *Agent) mayRunAgain(taskID uint64) bool {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	t := a.tasks[taskID]
+	return t != nil && (!t.Status.Exited || t.restart != nil && t.restart.request != nil)
+}
+
 // updateRestartPlan makes the plan of the task of assigned follow that entry of an authorized assignment. It adds the secrets that a new
 // plan still lacks to usedFetches.
 func (a *Agent) updateRestartPlan(assigned *workerpb.AssignedTask, usedFetches map[*secretFetch]bool) {
@@ -191,6 +200,8 @@ func (a *Agent) beginRestart(t *task) {
 	plan := t.restart
 	ctx, cancel := context.WithCancel(context.Background())
 	request, previous := *plan.request, plan.run
+	t.WasHealthy = t.WasHealthy || t.Status.Healthy
+	request.WasHealthy = t.WasHealthy
 	request.Secrets, request.Cancelled = cloneSecrets(request.Secrets), ctx.Done()
 	plan.cancelLaunch, plan.run, plan.readyAt, plan.withheldAt = cancel, driver.Status{TaskID: t.ID}, time.Time{}, time.Time{}
 	a.background.Go(func() {

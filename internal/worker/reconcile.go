@@ -32,6 +32,8 @@ type task struct {
 	cancelPrepare context.CancelFunc
 	// isOmitted is set once an authorized assignment lacks the task, and isStopping once the driver was told to stop it.
 	isOmitted, isStopping bool
+	// isStoppedAsUnready is set by stopUnreadyRuns.
+	isStoppedAsUnready bool
 	// matchedPass is the last pass whose assignment had the task's ID, and hasAssignedIdentity says that it had all of
 	// its identity.
 	matchedPass         uint64
@@ -134,7 +136,7 @@ func (a *Agent) reconcile() {
 // task that it omits can start any more. Every later start is checked against this assignment or a newer one.
 func (a *Agent) applyAssignment(assignment *workerpb.Assignment) bool {
 	a.recordOrders(assignment)
-	if !a.stopOmittedTasks(assignment) || !a.applyMoves(assignment) || !a.startOrders(assignment) {
+	if !a.stopOmittedTasks(assignment) || !a.stopUnreadyRuns(assignment) || !a.applyMoves(assignment) || !a.startOrders(assignment) {
 		return false
 	}
 	a.requestInventory(assignment)

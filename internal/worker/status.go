@@ -63,11 +63,14 @@ func (a *Agent) recordStatus(status driver.Status) {
 
 // reportStatus adds status to what the managers are told of known.
 func (a *Agent) reportStatus(known *task, status driver.Status) {
+	if known.isStoppedAsUnready && status.Exited {
+		status = driver.NewFailedStatus(known.ID, errUnreadyRun)
+	}
 	merged := known.Status.Merge(status)
 	if merged == known.Status {
 		return
 	}
-	if merged.Exited && !known.Status.Exited && merged.ExitCode != 0 && !known.isStopping {
+	if merged.Exited && !known.Status.Exited && merged.ExitCode != 0 && (!known.isStopping || known.isStoppedAsUnready) {
 		a.counters.failures++
 	}
 	known.Status = merged

@@ -101,6 +101,8 @@ type Task struct {
 	RunsToCompletion bool
 	// IsRestart is set if the task has run before its last Remove. Its log then continues.
 	IsRestart bool
+	// WasHealthy is set if an earlier run was healthy, so that the managers may count the task as ready.
+	WasHealthy bool
 	// ImageID, unless empty, is the result of Traits.GetImageID for that run. The task gets that image, and nothing is pulled.
 	ImageID string
 	// GPUMask is that of workerpb.AssignedTask.
@@ -128,6 +130,8 @@ type Record struct {
 	WritesSharedVolume bool
 	// GPUMask is that of the Task. A driver whose tasks cannot use GPUs may omit it.
 	GPUMask uint64
+	// WasHealthy is that of the Task.
+	WasHealthy bool
 }
 
 // NewRecord returns the record of a task with spec, which may be nil.

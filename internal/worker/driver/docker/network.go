@@ -64,9 +64,9 @@ func (d *Driver) planAttachment(request driver.Task) (*overlay.Attachment, error
 	if err == nil && request.Address == 0 {
 		err = errors.New("the worker's subnet has no free address")
 	}
+	hasIngressPorts := slices.ContainsFunc(spec.Ports, func(port *api.Port) bool { return port.Ingress != 0 })
 	if err != nil {
-		if len(spec.Networks) == 0 &&
-			!slices.ContainsFunc(spec.Ports, func(port *api.Port) bool { return port.Ingress != 0 }) {
+		if len(spec.Networks) == 0 && !hasIngressPorts {
 			err = nil
 		}
 		return nil, err
@@ -76,6 +76,8 @@ func (d *Driver) planAttachment(request driver.Task) (*overlay.Attachment, error
 		IsInternal:  len(spec.Networks) > 0,
 		Service:     request.Service,
 		HasSwarmAPI: spec.GetContainer().GetSwarmApi(),
+
+		HasIngressPorts: hasIngressPorts, IsRestart: request.IsRestart,
 	}
 	for _, attached := range spec.Networks {
 		if attached.Guest {
@@ -122,6 +124,29 @@ func (d *Driver) attachTask(ctx context.Context, t *task, options *client.Contai
 	host.NetworkMode, host.PortBindings = network.NetworkNone, nil
 	t.command.routerVersion = d.router.AddTask(t.ID, t.Attachment)
 	return d.mountSwarmSocket(t, host)
+}
+
+// waitForNetwork returns when the router has what the prepared task with taskID needs. It removes the task if ctx ends first.
+func (d *Driver) waitForNetwork(ctx context.Context, taskID uint64) error {
+	d.mutex.Lock()
+	t := d.tasks[taskID]
+	d.mutex.Unlock()
+	if t == nil || t.Attachment == nil {
+		return nil
+	}
+	err := d.router.WaitForPrerequisites(ctx, t.Attachment)
+	if err != nil {
+		d.Remove(taskID)
+	}
+	return err
+}
+
+// updateReadiness tells the router whether t may get new connections, which other workers then learn without a manager. The caller
+// holds the mutex.
+func (d *Driver) updateReadiness(t *task) {
+	if d.router != nil && !t.status.Exited {
+		d.router.SetTaskReadiness(t.ID, (t.status.Healthy || !t.WasHealthy) && !t.status.Failing)
+	}
 }
 
 // registerHostTask lets the router tell the listeners of t from the machine's, if t has no attachment.

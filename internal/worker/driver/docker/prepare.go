@@ -31,7 +31,9 @@ func (d *Driver) Prepare(ctx context.Context, request driver.Task) error {
 			return err
 		}
 		switch err = d.prepareContainer(ctx, request, instance); {
-		case err == nil || ctx.Err() != nil:
+		case err == nil:
+			return d.waitForNetwork(ctx, request.ID)
+		case ctx.Err() != nil:
 			return err
 		case errors.Is(err, errGateInvisible):
 			d.disableGates("the engine does not see the worker's data directory at the same path")
@@ -109,6 +111,7 @@ func (d *Driver) createRecord(request driver.Task, image *localImage) (record, e
 		StopSignal: strconv.Itoa(signal), StopDelay: driver.GetStopDelay(spec), StopGracePeriod: driver.GetStopGracePeriod(spec),
 		WritesSharedVolume: new(driver.WritesSharedVolume(spec)),
 		GPUMask:            request.GPUMask,
+		WasHealthy:         request.WasHealthy,
 		HasTerminal:        spec.GetContainer().GetTty(),
 		HealthCheck:        mergeHealthCheck(spec.HealthCheck, image.config), FilesDirectory: d.chooseFilesDirectory(spec),
 	}, err

@@ -49,6 +49,8 @@ type record struct {
 	WritesSharedVolume *bool `json:"writes_shared_volume,omitempty"`
 	// GPUMask is that of driver.Task.
 	GPUMask uint64 `json:"gpu_mask,omitempty"`
+	// WasHealthy is that of driver.Task.
+	WasHealthy bool `json:"was_healthy,omitempty"`
 	// HasInitGate is set if the gate remains as the container's init.
 	HasInitGate bool `json:"has_init_gate,omitempty"`
 	// BootID and EngineInstance are those with which the container was started or, in saveRecord's copy, last seen

@@ -83,6 +83,7 @@ func (d *Driver) superviseTask(t *task, isKnownToRun bool) {
 	if t.status.Started = true; isKnownToRun {
 		d.markRunning(t)
 	}
+	d.updateReadiness(t)
 	d.runInBackground(func() { d.waitForExit(t) })
 }
 
@@ -109,6 +110,7 @@ func (d *Driver) releaseTask(t *task) {
 }
 
 func (d *Driver) publishStatus(t *task) {
+	d.updateReadiness(t)
 	if d.report != nil {
 		d.report(t.status)
 	}

@@ -30,6 +30,8 @@ type entry struct {
 	SecretsPath string `json:"secrets_path,omitzero"`
 	// IsSupervised is set if PID is that of a supervisor. It differs from RunsCommand for a task of an earlier release.
 	IsSupervised bool `json:"is_supervised,omitzero"`
+	// WasHealthy is that of driver.Task.
+	WasHealthy bool `json:"was_healthy,omitzero"`
 
 	// Token is random and is in the environment of the task's processes. It finds those that have outlived the main one.
 	Token string `json:"token,omitzero"`

@@ -139,8 +139,9 @@ func (d *Driver) Attach(report func(driver.Status)) ([]driver.Record, error) {
 	d.report = report
 	var records []driver.Record
 	for _, t := range d.tasks {
-		record := t.getRecord()
-		records = append(records, driver.NewRecord(record.Identity, record.Status, t.spec))
+		record := driver.NewRecord(t.getRecord().Identity, t.getStatus(), t.spec)
+		record.WasHealthy = t.WasHealthy
+		records = append(records, record)
 	}
 	return records, nil
 }
@@ -174,7 +175,7 @@ func (d *Driver) Start(request driver.Task) driver.Status {
 	}
 	t := &task{spec: request.Spec, exited: make(chan struct{}), entry: entry{
 		ID: request.ID, Service: request.Service, Slot: request.Slot, SpecHash: request.SpecHash,
-		Spec: api.Encode(request.Spec), Token: rand.Text(), BootID: d.bootID,
+		Spec: api.Encode(request.Spec), Token: rand.Text(), BootID: d.bootID, WasHealthy: request.WasHealthy,
 		RunsCommand: d.config.AllowCommands && len(request.Spec.Command) > 0,
 	}}
 	if len(request.Spec.Secrets) > 0 {

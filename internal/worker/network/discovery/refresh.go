@@ -15,6 +15,9 @@ type DataPath interface {
 	// TakeRefreshes returns the requests since the last call. A later ListSelections includes their selections, if they
 	// are still needed. The first call precedes every task.
 	TakeRefreshes() []Refresh
+	// ReleaseExitedTasks discards the selections and files of each exited task for which mayRunAgain returns false. They stay until
+	// then. mayRunAgain is called without a mutex of the consumer.
+	ReleaseExitedTasks(mayRunAgain func(taskID uint64) bool)
 }
 
 // Refresh asks for a copy of Selection that is at least as new as the worker's assignment. Selection is a whole scope.

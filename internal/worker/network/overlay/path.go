@@ -57,9 +57,9 @@ type dataPath struct {
 	resolverReplacement sync.Once
 	applied             appliedTunnel
 
-	// ownSubnets starts with the current one, and report holds the local tasks.
-	ownSubnets []netip.Prefix
-	report     taskReport
+	// ownSubnets starts with the current one, report holds the local tasks, and readyReport omits the unready ones.
+	ownSubnets          []netip.Prefix
+	report, readyReport taskReport
 	// isComplete is set while the last update has succeeded, so that the next one may write only its changes.
 	isComplete, isClosed bool
 }
@@ -81,7 +81,7 @@ func newDataPath(s *site) *dataPath {
 
 func (d *dataPath) isDead(address netip.Addr, readyAt time.Time) bool {
 	if slices.Contains(d.ownSubnets, getSubnet(address)) {
-		return !d.report.contains(address)
+		return !d.readyReport.contains(address)
 	}
 	return d.peers.bySubnet[getSubnet(address)].lacksTask(address, readyAt)
 }
@@ -92,23 +92,21 @@ func (d *dataPath) update(ctx context.Context, changes inputs, isCheck bool) err
 	if d.isClosed {
 		return errors.New("the router is closed")
 	}
-	d.applyInputs(changes)
+	d.applyRouteChanges(changes)
+	// A connection to an endpoint fails at once while its worker has no route, so new peers are written before the endpoints.
+	// The first write is of everything, because the kernel may have the endpoints of an earlier agent.
+	if d.peers.hasChanged && d.isComplete {
+		// After a failure, the second write repeats this one.
+		_ = d.writeChanges(ctx, false)
+	}
+	d.applyEndpointChanges(changes)
 	if len(d.ownSubnets) == 0 {
 		return nil
 	}
 	if isCheck && d.isComplete {
 		d.probePeers(ctx)
 	}
-	d.peers.refresh(time.Now())
-	if d.peers.hasChanged {
-		d.peers.saveTransports(d.site.getPath(transportsFileName))
-		d.planSubnets()
-	}
-	isCheck = isCheck || !d.isComplete
-	err := d.writeRouter(ctx, isCheck)
-	d.isComplete = err == nil
-	d.problems.set(routerProblem, api.ProblemScope_PROBLEM_SCOPE_TASK_INTERFACES, err)
-	if err != nil {
+	if err := d.writeChanges(ctx, isCheck); err != nil {
 		return err
 	}
 	d.respondToSenders(time.Now())
@@ -118,7 +116,19 @@ func (d *dataPath) update(ctx context.Context, changes inputs, isCheck bool) err
 	return nil
 }
 
-func (d *dataPath) applyInputs(changes inputs) {
+func (d *dataPath) writeChanges(ctx context.Context, isCheck bool) error {
+	d.peers.refresh(time.Now())
+	if d.peers.hasChanged {
+		d.peers.saveTransports(d.site.getPath(transportsFileName))
+		d.planSubnets()
+	}
+	err := d.writeRouter(ctx, isCheck || !d.isComplete)
+	d.isComplete = err == nil
+	d.problems.set(routerProblem, api.ProblemScope_PROBLEM_SCOPE_TASK_INTERFACES, err)
+	return err
+}
+
+func (d *dataPath) applyRouteChanges(changes inputs) {
 	if changes.view != nil {
 		d.peers.applyRoutes(changes.workerKey, changes.view[routesSelection])
 		d.planner.setTunnel(d.peers.settings.GetTunnel())
@@ -131,9 +141,15 @@ func (d *dataPath) applyInputs(changes inputs) {
 	for id := range changes.unansweredSenders {
 		d.unansweredSenders[id] = time.Now()
 	}
+	if d.peers.hasChanged {
+		d.planOwnSubnets()
+	}
+}
+
+func (d *dataPath) applyEndpointChanges(changes inputs) {
 	d.planner.setTasks(changes.tasks)
 	d.planSwarmViews(changes)
-	if len(changes.tasks) > 0 || d.peers.hasChanged {
+	if len(changes.tasks) > 0 {
 		d.planOwnSubnets()
 	}
 	if changes.view != nil {
@@ -152,7 +168,7 @@ func (d *dataPath) planOwnSubnets() {
 	if len(subnets) > 0 && !slices.Equal(subnets, d.ownSubnets) {
 		d.ownSubnets, d.peers.hasChanged = subnets, true
 	}
-	d.report = d.planner.reportTasks()
+	d.report, d.readyReport = d.planner.reportTasks(true), d.planner.reportTasks(false)
 	for _, subnet := range d.ownSubnets {
 		d.planner.balancers.refreshSubnet(subnet)
 	}

@@ -122,12 +122,14 @@ func (p *planner) setTunnel(tunnel api.TunnelKind) {
 }
 
 func (p *planner) planReport() {
-	p.records.replace(routerOwner{}, recordMap{resolver.ProbeKey: encodeRecord(append(p.reportTasks(), byte(p.tunnel)))})
+	p.records.replace(routerOwner{}, recordMap{resolver.ProbeKey: encodeRecord(append(p.reportTasks(false), byte(p.tunnel)))})
 }
 
-func (p *planner) reportTasks() (report taskReport) {
+func (p *planner) reportTasks(includesUnready bool) (report taskReport) {
 	for _, taskID := range slices.Sorted(maps.Keys(p.tasks)) {
-		report = report.add(p.tasks[taskID].Address)
+		if task := p.tasks[taskID]; includesUnready || !task.isUnready {
+			report = report.add(task.Address)
+		}
 	}
 	return report
 }
@@ -183,8 +185,8 @@ func (p *planner) planTask(taskID uint64, task *localTask) {
 	})
 }
 
-// findExternalAccess reports whether task has a network that no service declares internal. A new task gets no access
-// before that is known, and an adopted one keeps what its own spec gives it.
+// findExternalAccess reports whether task has a network that no service declares internal. A task gets no access
+// while that is unknown.
 func (p *planner) findExternalAccess(task *localTask) (isExternal, isKnown bool) {
 	if task.IsInternal || len(task.Networks) == 0 {
 		return !task.IsInternal, true
@@ -192,7 +194,7 @@ func (p *planner) findExternalAccess(task *localTask) (isExternal, isKnown bool)
 	isKnown = true
 	for _, network := range task.Networks {
 		state := p.networks[network]
-		if !state.isInternal && (state.knowsInternal || task.isAdopted) {
+		if state.knowsInternal && !state.isInternal {
 			return true, true
 		}
 		isKnown = isKnown && state.knowsInternal
@@ -343,7 +345,7 @@ func (p *planner) findIngressTask(port Port) *localTask {
 	return nil
 }
 
-// taskReport tells other workers which tasks exist. For each subnet, it has its first address and one bit for each
+// taskReport tells other workers which tasks can take connections. For each subnet, it has its first address and one bit for each
 // host. The response to a probe ends with one more byte, the api.TunnelKind, which release 0.4.0 omits and ignores.
 type taskReport []byte
 

@@ -40,9 +40,6 @@ func (r *Router) requestRefreshes(networks []string) (refreshes []discovery.Refr
 // waitForRefreshes returns the version that has the copies for task, which was added at version. After refreshTimeout,
 // the task starts with the copies that the worker has.
 func (r *Router) waitForRefreshes(ctx context.Context, task *localTask, version uint64) uint64 {
-	if len(task.refreshes) == 0 {
-		return version
-	}
 	ctx, cancel := context.WithTimeout(ctx, refreshTimeout)
 	defer cancel()
 	for _, refresh := range task.refreshes {
@@ -53,5 +50,8 @@ func (r *Router) waitForRefreshes(ctx context.Context, task *localTask, version 
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	if len(task.refreshes) == 0 && !task.HasIngressPorts {
+		return version
+	}
 	return max(version, r.viewVersion)
 }

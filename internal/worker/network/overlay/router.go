@@ -45,6 +45,9 @@ type Attachment struct {
 	HasSwarmAPI bool `json:"has_swarm_api,omitempty"`
 	// Service is the name of the task's service, which the label has elsewhere.
 	Service string `json:"-"`
+	// HasIngressPorts and IsRestart, which is that of driver.Task, matter only until the task is connected.
+	HasIngressPorts bool `json:"-"`
+	IsRestart       bool `json:"-"`
 }
 
 // HostPort is a port that a task publishes in host mode.
@@ -60,6 +63,8 @@ type localTask struct {
 	process *taskProcess
 	// isAdopted is set if an earlier agent has started the task.
 	isAdopted bool
+	// isUnready is set while the task must get no new connections although the directory may list it as ready.
+	isUnready bool
 	// refreshes holds what the task waits for before it is connected.
 	refreshes []discovery.Refresh
 }
@@ -88,6 +93,8 @@ type Router struct {
 
 	mutex sync.Mutex
 	tasks map[uint64]*localTask
+	// exitedTasks holds the removed tasks that may get another run (exited_tasks.go).
+	exitedTasks map[uint64]*Attachment
 	// pending holds what path has not been given yet.
 	pending inputs
 	// version rises with each change, and writtenVersion is that of the last successful update.
@@ -97,6 +104,9 @@ type Router struct {
 	receivedView, view discovery.View
 	// viewVersion is the version of view.
 	viewVersion uint64
+	// planned is what path has derived the kernel's state from, and plannedChanged follows each update.
+	planned        plannedState
+	plannedChanged wait.Broadcast
 	// refreshes holds the requests that the poller has not taken. None is made before hasPoller is set.
 	refreshes []discovery.Refresh
 	hasPoller bool
@@ -133,7 +143,7 @@ func Open(config Config) (*Router, error) {
 	}
 	r := &Router{
 		site: s, changed: wait.NewSignal(), selectionsChanged: wait.NewSignal(), hasNewRouteSelection: wait.NewSignal(),
-		tasks: map[uint64]*localTask{}, pending: newInputs(certificate.PublicKey{}), routeTable: loadRouteTable(s),
+		tasks: map[uint64]*localTask{}, exitedTasks: map[uint64]*Attachment{}, pending: newInputs(certificate.PublicKey{}), routeTable: loadRouteTable(s),
 	}
 	r.path, r.swarmSockets.added = newDataPath(s), wait.NewSignal()
 	r.path.introducer.header, r.path.introducer.receive = computeIntroductionHeader(r.GetTunnel().PublicKey), r.receiveIntroduction
@@ -209,7 +219,7 @@ func (r *Router) update(ctx context.Context, isCheck bool) error {
 	}
 	r.loadSwarmViews()
 	r.takeRouteChanges()
-	pending, version := r.pending, r.version
+	pending, version, view := r.pending, r.version, r.view
 	r.pending = newInputs(pending.workerKey)
 	r.mutex.Unlock()
 	ctx, cancel := context.WithTimeout(ctx, updateTimeout)
@@ -220,6 +230,8 @@ func (r *Router) update(ctx context.Context, isCheck bool) error {
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	r.planned = plannedState{view: view, hasOwnRoute: r.path.peers.hasUsableOwnRoute()}
+	r.plannedChanged.Notify()
 	r.isWritten = err == nil
 	if err == nil {
 		r.writtenVersion = version
@@ -255,7 +267,24 @@ func (r *Router) setTask(taskID uint64, task *localTask) uint64 {
 func (r *Router) AddTask(taskID uint64, attachment *Attachment) (version uint64) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	return r.setTask(taskID, &localTask{Attachment: attachment, refreshes: r.requestRefreshes(attachment.Networks)})
+	task := &localTask{Attachment: attachment, isUnready: attachment.IsRestart}
+	// A restart has no lease, without which no copy is refreshed.
+	if !attachment.IsRestart {
+		task.refreshes = r.requestRefreshes(attachment.Networks)
+	}
+	return r.setTask(taskID, task)
+}
+
+// SetTaskReadiness decides whether the responses to probes list the task. They list it from AddTask on, unless it is a restart,
+// because the directory shows a first run as ready only after its health check has passed.
+func (r *Router) SetTaskReadiness(taskID uint64, isReady bool) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if task := r.tasks[taskID]; task != nil && task.isUnready == isReady {
+		changed := *task
+		changed.isUnready = !isReady
+		r.setTask(taskID, &changed)
+	}
 }
 
 // ConnectTask gives the network namespace of the process with pid the interface of an added task.
@@ -277,7 +306,7 @@ func (r *Router) ConnectTask(ctx context.Context, taskID, version uint64, pid in
 	}
 	r.mutex.Lock()
 	if r.tasks[taskID] == task {
-		version = r.setTask(taskID, &localTask{Attachment: task.Attachment, process: process})
+		version = r.setTask(taskID, &localTask{Attachment: task.Attachment, process: process, isUnready: task.isUnready})
 	}
 	r.mutex.Unlock()
 	if len(task.HostPorts) > 0 {
@@ -305,8 +334,11 @@ func (r *Router) RemoveTask(taskID uint64) {
 	r.site.hostTasks.removeTask(taskID)
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if r.tasks[taskID] != nil {
+	if task := r.tasks[taskID]; task != nil {
 		r.setTask(taskID, nil)
+		if r.hasPoller {
+			r.exitedTasks[taskID] = task.Attachment
+		}
 	}
 }
 

@@ -61,22 +61,15 @@ func (r *Router) retainGrownNetworks(view discovery.View) discovery.View {
 func (r *Router) ListSelections() []directory.Selection {
 	r.mutex.Lock()
 	view, isUsed := r.receivedView, map[string]bool{}
-	for _, task := range r.tasks {
-		for _, network := range task.Networks {
-			isUsed[network] = true
-			if !slices.Contains(task.GuestNetworks, network) && mayHaveGuests(view, network) {
-				isUsed[directory.GetGuestScope(network)] = true
-			}
+	for _, attachment := range r.listAttachments() {
+		for _, scope := range attachment.listFollowedScopes(view) {
+			isUsed[scope] = true
 		}
 	}
 	selections := append(r.routeTable.ListSelections(), ingressSelection)
 	r.mutex.Unlock()
 	for _, scope := range slices.Sorted(maps.Keys(isUsed)) {
-		network := directory.Selection{Scope: scope}
-		selections = append(selections, network)
-		if network.IsTooLarge(view[network]) {
-			selections = append(selections, directory.Selection{Scope: scope, Name: directory.InternalName})
-		}
+		selections = append(selections, listScopeSelections(view, scope)...)
 	}
 	requests := r.site.getResolver()
 	used, unused := lo.FilterReject(replaceTaskRequests(requests, view), func(name directory.Selection, _ int) bool {
@@ -89,6 +82,26 @@ func (r *Router) ListSelections() []directory.Selection {
 		requests.RemoveRequest(name)
 	}
 	return append(selections, selected...)
+}
+
+// listFollowedScopes returns the scopes that the worker must follow for the task, as far as view shows them.
+func (a *Attachment) listFollowedScopes(view discovery.View) []string {
+	scopes := slices.Clone(a.Networks)
+	for _, network := range a.Networks {
+		if !slices.Contains(a.GuestNetworks, network) && mayHaveGuests(view, network) {
+			scopes = append(scopes, directory.GetGuestScope(network))
+		}
+	}
+	return scopes
+}
+
+// listScopeSelections returns the selections that every user of scope needs, whichever names it resolves.
+func listScopeSelections(view discovery.View, scope string) []directory.Selection {
+	network := directory.Selection{Scope: scope}
+	if network.IsTooLarge(view[network]) {
+		return []directory.Selection{network, {Scope: scope, Name: directory.InternalName}}
+	}
+	return []directory.Selection{network}
 }
 
 // selectRequests takes requests, newest first, and returns those to subscribe to and those to remove. Large networks

@@ -82,7 +82,7 @@ func (r *Router) MaintainSwarmSockets(ctx context.Context, hasLease bool) []uint
 	// The directory does not exist before the first such task.
 	entries, _ := os.ReadDir(r.site.getPath(swarmDirectoryName))
 	for _, entry := range entries {
-		if taskID, _ := strconv.ParseUint(entry.Name(), 10, 64); hasLease && !slices.Contains(taskIDs, taskID) {
+		if taskID, _ := strconv.ParseUint(entry.Name(), 10, 64); hasLease && !r.isTaskRetained(taskID) {
 			err = errors.Join(err, os.RemoveAll(string(r.site.getSwarmDirectory(taskID))))
 		}
 	}

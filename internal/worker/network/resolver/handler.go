@@ -3,6 +3,7 @@ package resolver
 import (
 	"math/rand/v2"
 	"net/netip"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -90,6 +91,10 @@ func (h *handler) buildResponse(source netip.Addr, client Client, query *dns.Msg
 	found, isCertain := h.findAnswer(client.Networks, name)
 	response := new(dns.Msg).SetReply(query)
 	response.RecursionAvailable = true
+	if found != nil && found.mayBeHidden {
+		response.Rcode = dns.RcodeServerFailure
+		return response
+	}
 	if found != nil {
 		response.Authoritative, response.Answer = true, found.listRecords(question)
 		return response
@@ -137,6 +142,10 @@ type answer struct {
 	pointer   string
 	// isPartial is set if a pending name may have further addresses.
 	isPartial bool
+	// scope is the network that has the name. It is empty if no other network can take precedence.
+	scope string
+	// mayBeHidden is set if the name is pending on a network that precedes scope, where it may belong to another service.
+	mayBeHidden bool
 }
 
 func (a *answer) listRecords(question dns.Question) (records []dns.RR) {
@@ -158,7 +167,7 @@ func (h *handler) findAnswer(networks []string, name string) (_ *answer, isCerta
 	for startedAt := time.Now(); name != ""; time.Sleep(pollInterval) {
 		l := lookup{directory: h.directory, networks: networks}
 		found := l.findAnswer(name)
-		if (found != nil && !found.isPartial) || len(l.pending) == 0 {
+		if (found != nil && !found.isPartial && !found.mayBeHidden) || len(l.pending) == 0 {
 			return found, true
 		}
 		mustWait := false
@@ -202,33 +211,40 @@ func (l *lookup) findAnswer(name string) *answer {
 	if found == nil && len(hosts) > 0 && len(l.pending) == 0 {
 		return &answer{addresses: hosts}
 	}
+	if found != nil {
+		earlierScopes := l.networks[:max(slices.Index(l.networks, found.scope), 0)]
+		found.mayBeHidden = slices.ContainsFunc(l.pending, func(missing directory.Selection) bool {
+			return slices.Contains(earlierScopes, missing.Scope)
+		})
+	}
 	return found
 }
 
 // findUnqualified returns the answer for the name of a service or a task, or else the tasks with name as their host name.
 func (l *lookup) findUnqualified(name string) (_ *answer, hosts []netip.Addr) {
-	record := l.findName(name)
+	record, scope := l.findName(name)
 	if len(record.Services) > 0 {
-		return &answer{addresses: record.Services}, nil
+		return &answer{addresses: record.Services, scope: scope}, nil
 	}
 	hosts = record.Hosts
 	if label, service, _ := strings.Cut(name, "."); service != "" && (label == "tasks" || label == "peers") {
-		record = l.findName(service)
+		record, scope = l.findName(service)
 		pendingCount := len(l.pending)
 		record = l.mergeTasks(service, record)
 		isPartial := len(l.pending) > pendingCount
 		switch {
 		case len(record.Services) == 0:
 		case label == "tasks":
-			return &answer{addresses: record.Tasks, isPartial: isPartial}, nil
+			return &answer{addresses: record.Tasks, isPartial: isPartial, scope: scope}, nil
 		default:
-			return &answer{addresses: record.Peers, isPartial: isPartial}, nil
+			return &answer{addresses: record.Peers, isPartial: isPartial, scope: scope}, nil
 		}
 	}
 	for _, network := range l.networks {
 		var task Name
 		if l.directory.readRecord(GetTaskKey(network, name), &task) {
-			return &answer{addresses: task.Hosts, pointer: task.Pointer}, nil
+			// An address belongs to one task on all networks, whereas a service can have an alias such as task-7.
+			return &answer{addresses: task.Hosts, pointer: task.Pointer, scope: lo.Ternary(task.Pointer == "", network, "")}, nil
 		}
 	}
 	return nil, hosts
@@ -266,7 +282,7 @@ func (l *lookup) readName(scope, name string) (record Name) {
 		// Guests that make their scope large must not delay the members' queries for other domains.
 		return record
 	}
-	var network Network
+	var network, laterNetwork Network
 	selection := directory.Selection{Scope: scope, Name: name}
 	isFetched := l.directory.readRecord(GetNetworkKey(scope), &network)
 	isKnown := l.directory.readRecord(GetNameKey(scope, name), &record)
@@ -274,20 +290,22 @@ func (l *lookup) readName(scope, name string) (record Name) {
 	case len(record.Services)+len(record.Hosts) > 0:
 		// The client may keep the address, so the agent must follow the name if the network becomes large.
 		_, _ = l.directory.AddRequest(selection)
-	case !isFetched:
+	// The names of a network are deleted after it has been dropped or has become large, which can happen between the reads.
+	case !isFetched || !isKnown && !l.directory.readRecord(GetNetworkKey(scope), &laterNetwork):
 		l.pending = append(l.pending, directory.Selection{Scope: scope})
-	case network.IsLarge && !isKnown:
+	case (network.IsLarge || laterNetwork.IsLarge) && !isKnown:
 		l.pending = append(l.pending, selection)
 	}
 	return record
 }
 
-// findName returns the record of the first network that has a service with name, or else of the first that has a host.
-func (l *lookup) findName(name string) (hostRecord Name) {
+// findName returns the first network that has a service with name, and its record. Otherwise it returns only the record of the
+// first network that has a host.
+func (l *lookup) findName(name string) (hostRecord Name, serviceScope string) {
 	for _, scope := range l.networks {
 		switch record := l.readName(scope, name); {
 		case len(record.Services) > 0:
-			return record
+			return record, scope
 		case len(record.Hosts) == 0:
 		case len(hostRecord.Hosts) == 0:
 			hostRecord = record
@@ -298,5 +316,5 @@ func (l *lookup) findName(name string) (hostRecord Name) {
 			}
 		}
 	}
-	return hostRecord
+	return hostRecord, ""
 }

@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"hash/crc32"
+	"iter"
 	"maps"
 	"net/netip"
 	"os"
@@ -21,8 +22,8 @@ import (
 // replaced it.
 const recordsName = "records-v1"
 
-// Key identifies a record. Its first byte is its class. A Writer stores the classes in ascending order, so a reader
-// that finds a Network also finds its names and clients.
+// Key identifies a record. Its first byte is its class. A Writer stores the classes in ascending order, and then deletes
+// records in descending order, so a reader that finds a Network also finds its names and clients.
 type Key string
 
 // GetNameKey returns the key of a Name that a service or a spec's host name gives.
@@ -133,27 +134,29 @@ type Writer struct {
 	shards    map[string]map[Key]json.RawMessage
 	// changedShards holds the names of the shards that differ from their files.
 	changedShards map[string]bool
+	// deletedKeys holds the records that the next Flush removes from shards.
+	deletedKeys map[Key]bool
 	// flushed describes the directory of records after the last Flush. It is nil if the files are unknown.
 	flushed os.FileInfo
 }
 
 // NewWriter returns a writer whose first Flush replaces all records in directory.
 func NewWriter(directory Directory) *Writer {
-	return &Writer{directory: directory, shards: map[string]map[Key]json.RawMessage{}, changedShards: map[string]bool{}}
+	return &Writer{directory: directory, shards: map[string]map[Key]json.RawMessage{}, changedShards: map[string]bool{}, deletedKeys: map[Key]bool{}}
 }
 
 // SetRecord adds or changes a record, whose value is JSON. A nil value deletes it.
 func (w *Writer) SetRecord(key Key, value *string) {
+	if value == nil {
+		w.deletedKeys[key] = true
+		return
+	}
+	delete(w.deletedKeys, key)
 	name := key.getShardName()
 	if w.shards[name] == nil {
 		w.shards[name] = map[Key]json.RawMessage{}
 	}
-	if value == nil {
-		delete(w.shards[name], key)
-	} else {
-		w.shards[name][key] = json.RawMessage(*value)
-	}
-	w.changedShards[name] = true
+	w.shards[name][key], w.changedShards[name] = json.RawMessage(*value), true
 }
 
 // Flush writes the changed records, or all of them if something else has added or removed a file.
@@ -168,14 +171,30 @@ func (w *Writer) Flush() error {
 			return err
 		}
 	}
-	for _, name := range slices.Sorted(maps.Keys(w.changedShards)) {
-		if err := writeShard(filepath.Join(path, name), w.shards[name]); err != nil {
+	if err := w.writeChangedShards(slices.All); err != nil {
+		return err
+	}
+	for key := range w.deletedKeys {
+		delete(w.shards[key.getShardName()], key)
+		w.changedShards[key.getShardName()] = true
+	}
+	clear(w.deletedKeys)
+	if err := w.writeChangedShards(slices.Backward); err != nil {
+		return err
+	}
+	w.flushed, err = os.Stat(path)
+	return err
+}
+
+// writeChangedShards passes the sorted names of the changed shards to iterate, and writes them in its order.
+func (w *Writer) writeChangedShards(iterate func([]string) iter.Seq2[int, string]) error {
+	for _, name := range iterate(slices.Sorted(maps.Keys(w.changedShards))) {
+		if err := writeShard(filepath.Join(w.directory.getRecordsPath(), name), w.shards[name]); err != nil {
 			return err
 		}
 	}
 	clear(w.changedShards)
-	w.flushed, err = os.Stat(path)
-	return err
+	return nil
 }
 
 func (w *Writer) markAllChanged() error {
