@@ -36,6 +36,9 @@ func (d *Dispatcher) authorizeWorker(worker *workerStream) (isRemoved bool, err 
 			return false, cmp.Or(readyError, err)
 		}
 	}
+	if err := d.takeReleaseRefusal(worker); err != nil {
+		return false, err
+	}
 	// A refused stream is not charged, or redialing would keep the worker out.
 	if d.resources.processingTime.GetDelay(key, time.Now()) > 0 {
 		return false, errors.New("the worker has exceeded its rate of messages and task status updates")
@@ -62,7 +65,10 @@ func (d *Dispatcher) waitForSnapshot(ctx context.Context) {
 // admitAgent registers the stream of worker, unless another agent uses its key. agent is from the first request.
 func (d *Dispatcher) admitAgent(ctx context.Context, worker *workerStream, agent *workerpb.AgentDescription) (err error) {
 	key := worker.stream.PeerKey()
-	worker.instanceID = agent.GetInstanceId()
+	worker.instanceID, worker.predatesStores = agent.GetInstanceId(), predatesStores(agent)
+	if err := d.checkAgentRelease(worker); err != nil {
+		return err
+	}
 	if agent.GetIsDisplaced() {
 		err = witness.ErrDuplicateAgent
 		d.config.Witness.RecordDuplicateAgent(key, time.Now())

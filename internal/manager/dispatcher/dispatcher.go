@@ -77,6 +77,9 @@ type Dispatcher struct {
 	// earlyReads wait for the next read wait, and queuedReads for the pacer.
 	earlyReads, queuedReads readQueue
 
+	// outdatedAgents has the keys whose last stream checkAgentRelease has ended.
+	outdatedAgents sync.Map
+
 	// lastProbeID is that of the newest probe of ConfirmTasks.
 	lastProbeID atomic.Uint64
 

@@ -142,6 +142,9 @@ func (s *session) handleWorkerRequest(request *workerpb.WorkerRequest) error {
 		}
 	}
 	if heartbeat := request.Heartbeat; heartbeat != nil {
+		if err := d.checkAgentRelease(worker); err != nil {
+			return err
+		}
 		d.config.Metrics.Heartbeats.Inc()
 		worker.lastHeartbeatAt.Store(new(time.Now()))
 		if err := d.config.Witness.RecordHeartbeat(worker.stream.PeerKey(), worker.instanceID, heartbeat, time.Now()); err != nil {

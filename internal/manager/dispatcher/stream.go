@@ -34,6 +34,8 @@ type workerStream struct {
 	endEpoch func(*certificate.Trust)
 	// instanceID is that of the workerpb.AgentDescription.
 	instanceID uint64
+	// predatesStores is the result of that function for the description.
+	predatesStores bool
 	// lastHeartbeatAt is when the stream opened or last carried a heartbeat.
 	lastHeartbeatAt atomic.Pointer[time.Time]
 	// These belong to the stream's session. See collectAssignmentCredit.

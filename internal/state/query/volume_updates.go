@@ -19,3 +19,9 @@ func (q *Reader) GetTaskStoreKey(taskID uint64) []byte {
 	}
 	return nil
 }
+
+// RequiresStoreAgent reports whether an agent of release 0.5.0 or later has stated its architecture and its store for the worker with index.
+func (q *Reader) RequiresStoreAgent(index uint32) bool {
+	w := q.store.Workers.Get(index)
+	return w != nil && w.StoreStatus != nil && w.Spec.GetArchitecture() != ""
+}
