@@ -31,7 +31,7 @@ func (p *Pinner) ProtectVolumes(ctx context.Context, service, current *api.Servi
 func (p *Pinner) ProtectDeployedVolumes(ctx context.Context, service *api.ServiceSpec, deployed *api.ServiceInfo) (notices []string, _ error) {
 	current := deployed.GetSpec()
 	if service.Job {
-		return nil, nil
+		return nil, p.checkJobImage(ctx, service, current)
 	}
 	for _, target := range listGeneratedTargets(current) {
 		if !p.EditsCurrentSpec || findMount(service, target) != nil {
@@ -55,7 +55,7 @@ func (p *Pinner) ProtectDeployedVolumes(ctx context.Context, service *api.Servic
 			"the data there is lost with its task", err)}, nil
 	}
 	if err == nil {
-		err = checkGeneratedMounts(service, current, targets)
+		err = cmp.Or(checkGeneratedMounts(service, current, targets), p.checkHiddenFiles(ctx, service, current, targets))
 	}
 	if err != nil {
 		return nil, err
