@@ -26,4 +26,4 @@ One `sync` before stage 3 would leave the tests dependent on each other's writes
 
 **Cost.** By the recorded durations, stage 3 takes about 200 s longer on 32 cores.
 
-**What remains.** A plain `go test`, and `scripts/test` without root or loop devices, still use the disk. A real worker's `syncfs` likewise delays a manager on the same file system ([HALT-97](halt-97-move-syncs-the-file-system.md)).
+**What remains.** A plain `go test`, and `scripts/test` without root or loop devices, still use the disk. A real worker's `syncfs` likewise delayed a manager on the same file system ([HALT-97](halt-97-move-syncs-the-file-system.md)).

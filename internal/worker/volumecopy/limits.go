@@ -14,6 +14,8 @@ const (
 	namesPerJob  = 512
 	// maxGoroutines bounds the parallel jobs of one transfer, on either side.
 	maxGoroutines = 16
+	// maxQueuedSyncs is the number of changed inodes that one goroutine of the target syncs together.
+	maxQueuedSyncs = 256
 
 	// A frame is sent once its data or its header has the smaller of these sizes, and is refused above the larger.
 	flushDataBytes   = 512 << 10

@@ -13,7 +13,7 @@ import (
 )
 
 // The target reads what its directory really has at the start of each connection. Nothing else is stored, so no crash of either
-// side can leave a record that disagrees with the data.
+// side can leave a record that disagrees with the data. An earlier connection may not have synced what it has left, so all of that is synced again.
 
 const encodedBlockBytes = 8 + len(block{}.hash)
 
@@ -22,10 +22,11 @@ type manifestWriter struct {
 	*root
 	frames *frameStream
 	jobs   *jobGroup
+	syncs  *syncQueue
 }
 
-func sendManifest(r *root, frames *frameStream, jobs *jobGroup) error {
-	jobs.runJob(func() error { return manifestWriter{r, frames, jobs}.sendDirectory(".") })
+func sendManifest(r *root, frames *frameStream, jobs *jobGroup, syncs *syncQueue) error {
+	jobs.runJob(func() error { return manifestWriter{r, frames, jobs, syncs}.sendDirectory(".") })
 	if err := jobs.waitForJobs(); err != nil {
 		return err
 	}
@@ -34,6 +35,9 @@ func sendManifest(r *root, frames *frameStream, jobs *jobGroup) error {
 
 func (m manifestWriter) sendDirectory(directory string) error {
 	entries, err := m.listPath(directory)
+	if err == nil {
+		err = m.syncs.addDirectory(m.descriptor, directory)
+	}
 	if err != nil {
 		return annotatePath(directory, err)
 	}
@@ -89,6 +93,9 @@ func (m manifestWriter) describeEntry(b *batch, name string) (_ *workerpb.Transf
 	if status.Nlink > 1 {
 		entry.Inode = status.Ino
 	}
+	if status.Nlink > 1 || entry.Type != unix.S_IFREG {
+		m.syncs.addUnsyncableChange()
+	}
 	switch {
 	case entry.Type != unix.S_IFREG:
 		return entry, nil, nil
@@ -108,7 +115,10 @@ func (m manifestWriter) openBlocks(name string) (file inode, blocks []block, err
 	if file, err = m.openInode(m.descriptor, name, unix.S_IFREG, unix.O_RDONLY); err != nil {
 		return file, nil, err
 	}
-	if blocks, err = file.listBlocks(); err != nil {
+	if blocks, err = file.listBlocks(); err == nil {
+		err = m.syncs.addInode(file.descriptor)
+	}
+	if err != nil {
 		closeDescriptor(file.descriptor)
 	}
 	return file, blocks, err

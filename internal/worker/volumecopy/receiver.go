@@ -2,6 +2,7 @@ package volumecopy
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -20,9 +21,10 @@ func Receive(ctx context.Context, stream Stream, directory string, finish func()
 		return err
 	}
 	defer r.close()
-	frames, jobs := &frameStream{stream: stream}, newJobGroup(ctx)
-	if err = sendManifest(r, frames, jobs); err == nil {
-		err = receivePasses(r, frames, jobs)
+	frames, jobs, syncs := &frameStream{stream: stream}, newJobGroup(ctx), &syncQueue{descriptors: map[uint64]int{}}
+	defer syncs.close()
+	if err = sendManifest(r, frames, jobs, syncs); err == nil {
+		err = receivePasses(r, frames, jobs, syncs)
 	}
 	// A job's error, such as a full disk, precedes the failure of the connection.
 	if jobErr := jobs.waitForJobs(); jobErr != nil {
@@ -42,7 +44,7 @@ func RefuseCompleteCopy(stream Stream) error {
 	return (&frameStream{stream: stream}).writeStep(stepFinish)
 }
 
-func receivePasses(r *root, frames *frameStream, jobs *jobGroup) error {
+func receivePasses(r *root, frames *frameStream, jobs *jobGroup, syncs *syncQueue) error {
 	for jobs.ctx.Err() == nil {
 		buffer := getDataBuffer()
 		frame, data, err := frames.readFrame(buffer[:])
@@ -51,7 +53,7 @@ func receivePasses(r *root, frames *frameStream, jobs *jobGroup) error {
 		}
 		applyFrame := func() error {
 			defer dataBuffers.Put(buffer)
-			return r.applyEntries(frame.Entries, data)
+			return r.applyEntries(frame.Entries, data, syncs)
 		}
 		switch frame.Step {
 		case stepParallel:
@@ -60,7 +62,7 @@ func receivePasses(r *root, frames *frameStream, jobs *jobGroup) error {
 			jobs.runJob(applyFrame)
 		case stepBarrier, stepSync, stepFinish:
 			dataBuffers.Put(buffer)
-			if err := endStep(r, frames, jobs, frame.Step); err != nil || frame.Step == stepFinish {
+			if err := endStep(r, frames, jobs, syncs, frame.Step); err != nil || frame.Step == stepFinish {
 				return err
 			}
 		default:
@@ -70,12 +72,12 @@ func receivePasses(r *root, frames *frameStream, jobs *jobGroup) error {
 	return context.Cause(jobs.ctx)
 }
 
-func endStep(r *root, frames *frameStream, jobs *jobGroup, step workerpb.TransferStep) error {
+func endStep(r *root, frames *frameStream, jobs *jobGroup, syncs *syncQueue, step workerpb.TransferStep) error {
 	if err := jobs.waitForJobs(); err != nil || step == stepBarrier {
 		return err
 	}
-	if err := unix.Syncfs(r.descriptor); err != nil {
-		return fmt.Errorf("sync the file system: %w", err)
+	if err := syncs.syncAll(r); err != nil {
+		return err
 	}
 	if step == stepSync {
 		return frames.writeStep(stepSync)
@@ -86,19 +88,22 @@ func endStep(r *root, frames *frameStream, jobs *jobGroup, step workerpb.Transfe
 // entryWriter applies the entries of one frame.
 type entryWriter struct {
 	*root
+	syncs *syncQueue
 	// data is what remains of the frame's data.
 	data []byte
 	// parent is the open directory at parentPath, unless that is empty.
 	parent     int
 	parentPath string
+	// hasChangedParent is set if an entry of parent has been created or removed since it was opened.
+	hasChangedParent bool
 }
 
-func (r *root) applyEntries(entries []*workerpb.TransferEntry, data []byte) error {
+func (r *root) applyEntries(entries []*workerpb.TransferEntry, data []byte, syncs *syncQueue) (err error) {
 	if err := r.checkFreeSpace(); err != nil {
 		return err
 	}
-	w := entryWriter{root: r, data: data}
-	defer w.closeParent()
+	w := entryWriter{root: r, syncs: syncs, data: data}
+	defer func() { err = cmp.Or(err, w.closeParent()) }()
 	for _, entry := range entries {
 		if err := w.applyEntry(entry); err != nil {
 			return annotatePath(string(entry.Path), err)
@@ -107,11 +112,15 @@ func (r *root) applyEntries(entries []*workerpb.TransferEntry, data []byte) erro
 	return nil
 }
 
-func (w *entryWriter) closeParent() {
+func (w *entryWriter) closeParent() (err error) {
+	if w.hasChangedParent {
+		err = w.syncs.addDirectory(w.parent, ".")
+	}
 	if w.parentPath != "" {
 		closeDescriptor(w.parent)
-		w.parentPath = ""
 	}
+	w.parentPath, w.hasChangedParent = "", false
+	return err
 }
 
 // openParent makes w.parent the directory that contains name, and returns the last element of name.
@@ -121,7 +130,9 @@ func (w *entryWriter) openParent(name string) (base string, err error) {
 	}
 	directory, base := splitPath(name)
 	if directory != w.parentPath {
-		w.closeParent()
+		if err := w.closeParent(); err != nil {
+			return "", err
+		}
 		if w.parent, err = openBeneath(w.descriptor, directory, unix.O_PATH|unix.O_DIRECTORY); err != nil {
 			return "", err
 		}
@@ -138,8 +149,10 @@ func (w *entryWriter) applyEntry(entry *workerpb.TransferEntry) error {
 	case base == "." && (entry.Type != unix.S_IFDIR || entry.IsNew || len(entry.LinkPath) > 0):
 		return errors.New("the root cannot be replaced")
 	case entry.Type == 0:
+		w.hasChangedParent = true
 		return removeTree(w.parent, base)
 	case len(entry.LinkPath) > 0:
+		w.syncs.addUnsyncableChange()
 		return w.createLink(base, string(entry.LinkPath))
 	case entry.Type != unix.S_IFREG && (entry.Size != nil || len(entry.Extents) > 0):
 		return errors.New("only a regular file has content")
@@ -149,14 +162,22 @@ func (w *entryWriter) applyEntry(entry *workerpb.TransferEntry) error {
 		return err
 	}
 	defer closeDescriptor(opened.descriptor)
-	if err := w.writeContent(&opened, entry); err != nil || entry.Metadata == nil {
+	if err = w.writeContent(&opened, entry); err == nil && entry.Metadata != nil {
+		err = opened.writeMetadata(entry.Metadata)
+	}
+	if err != nil {
 		return err
 	}
-	return opened.writeMetadata(entry.Metadata)
+	if !opened.isOpenForIO() {
+		w.syncs.addUnsyncableChange()
+		return nil
+	}
+	return w.syncs.addInode(opened.descriptor)
 }
 
 // replaceEntry calls create, which fails if base exists. It removes an entry that is no directory, and then calls create again.
 func (w *entryWriter) replaceEntry(base string, create func() error) error {
+	w.hasChangedParent = true
 	if err := create(); !errors.Is(err, unix.EEXIST) {
 		return err
 	}
@@ -168,7 +189,7 @@ func (w *entryWriter) replaceEntry(base string, create func() error) error {
 
 func (w *entryWriter) createLink(base, linkPath string) error {
 	linked := entryWriter{root: w.root}
-	defer linked.closeParent()
+	defer linked.closeParent() //nolint:errcheck // It has no change to sync.
 	linkedBase, err := linked.openParent(linkPath)
 	if err != nil {
 		return err

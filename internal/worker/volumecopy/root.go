@@ -38,7 +38,7 @@ func (r *root) close() {
 	closeDescriptor(r.descriptorDirectory)
 }
 
-// closeDescriptor ignores the result, because the sync of the file system reports failed writes.
+// closeDescriptor ignores the result, because the syncQueue reports failed writes.
 func closeDescriptor(descriptor int) { _ = unix.Close(descriptor) }
 
 // checkPath accepts "." and clean relative paths without "..".

@@ -17,7 +17,6 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
-	"github.com/quorate/quorate/internal/verify/knownissue"
 	"github.com/quorate/quorate/internal/verify/prerequisite"
 	"github.com/quorate/quorate/internal/wire/workerpb"
 )
@@ -360,9 +359,5 @@ func TestPassLeavesTheDirtyPagesOfOtherProgramsAlone(t *testing.T) {
 	if err := unix.Cachestat(uint(unrelated.Fd()), &unix.CachestatRange{}, &pages, 0); err != nil {
 		prerequisite.SkipMissing(t, "cachestat needs Linux 6.5")
 	}
-	var violation error
-	if pages.Dirty == 0 {
-		violation = errors.New("the pass has written back a file outside its directory")
-	}
-	knownissue.ExpectFailure(t, "HALT-97", violation)
+	require.NotZero(t, pages.Dirty, "the pass has written back a file outside its directory")
 }
