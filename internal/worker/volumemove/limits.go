@@ -22,6 +22,8 @@ const (
 	progressInterval = time.Second
 	// stoppedRetryTimeout is how long the source retries a connection while the tasks are stopped. It then cancels the move.
 	stoppedRetryTimeout = 30 * time.Second
+	// defaultStallTimeout is how long the source waits for a connected target while the tasks are stopped. It then cancels the move.
+	defaultStallTimeout = time.Minute
 	// maxConcurrentPasses is the number of copies that a worker reads at once beside running tasks.
 	maxConcurrentPasses = 4
 

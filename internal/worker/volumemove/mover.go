@@ -11,6 +11,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
@@ -33,6 +34,8 @@ type Config struct {
 type Mover struct {
 	config     Config
 	background sync.WaitGroup
+	// stallTimeout is the timeout of each stallGuard.
+	stallTimeout time.Duration
 	// passSlots has an element for each pass that runs beside tasks.
 	passSlots chan struct{}
 	// cleanupMutex serializes the removals of incomplete copies.
@@ -65,7 +68,10 @@ type move struct {
 
 // New returns a mover without moves.
 func New(config Config) *Mover {
-	return &Mover{config: config, passSlots: make(chan struct{}, maxConcurrentPasses), moves: map[uint64]*move{}, receivers: map[uint64]*receiver{}}
+	return &Mover{
+		config: config, stallTimeout: defaultStallTimeout, passSlots: make(chan struct{}, maxConcurrentPasses),
+		moves: map[uint64]*move{}, receivers: map[uint64]*receiver{},
+	}
 }
 
 // HasOrders reports whether SetOrders would change nothing.

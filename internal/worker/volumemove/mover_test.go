@@ -198,3 +198,16 @@ func TestLastPassUnderABandwidthLimitTakesAtMostOneSecond(t *testing.T) {
 		require.LessOrEqual(t, float64(sentBytes*2/5)/float64(bandwidthLimit), 1.0, "seconds of the last pass at %d bytes per second", bandwidthLimit)
 	}
 }
+
+func TestSourceCancelsAMoveWhoseTargetStallsAfterTheStop(t *testing.T) {
+	source, _, order := prepareMove(t)
+	source.stallTimeout = time.Millisecond
+	source.assignOrders(order)
+	source.waitForUpdate((*statepb.MoveUpdate).GetIsConverged)
+	require.Empty(t, source.ListUpdates()[0].Failure, "the timeout does not apply while the tasks run")
+
+	// Without the new phase, the target never confirms the last pass.
+	order.Phase = api.MovePhase_MOVE_PHASE_FINISHING
+	source.assignOrders(order)
+	source.waitForUpdate(func(update *statepb.MoveUpdate) bool { return update.Failure == errStalled.Error() })
+}

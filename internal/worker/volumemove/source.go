@@ -99,7 +99,9 @@ func (o *outgoingCopy) sendUntilComplete() {
 		if order, _ := o.getOrder(o.move); isFinishing(order) && o.failingSince.IsZero() {
 			o.failingSince = time.Now()
 		}
-		if !isTransient(err) || !o.failingSince.IsZero() && time.Since(o.failingSince) > stoppedRetryTimeout {
+		if errors.Is(err, errStalled) {
+			o.failMove(o.move, errStalled)
+		} else if !isTransient(err) || !o.failingSince.IsZero() && time.Since(o.failingSince) > stoppedRetryTimeout {
 			o.failMove(o.move, err)
 		}
 		if o.setStatus(nil, false, describeProblem(err)); wait.Sleep(o.move.ctx, retryInterval) != nil {
@@ -156,12 +158,18 @@ func (o *outgoingCopy) dialTarget(ctx context.Context) (*connection, error) {
 	if err != nil {
 		return nil, err
 	}
-	c, err := openConnection(ctx, raw, tls.Client, config)
+	guard := &stallGuard{Conn: raw}
+	c, err := openConnection(ctx, guard, tls.Client, config)
 	if err != nil {
 		return nil, err
 	}
 	err = errors.Join(volumecopy.WriteRequest(c, order.Id, o.Marker.CopyId), raw.SetDeadline(time.Time{}))
 	c.limiter = o.limiter
+	o.background.Go(func() {
+		if _, err := o.waitForOrder(ctx, o.move, isFinishing); err == nil {
+			guard.enableTimeout(o.stallTimeout)
+		}
+	})
 	return c, err
 }
 
@@ -179,7 +187,7 @@ func (o *outgoingCopy) sendWhileTasksRun(ctx context.Context, sender *volumecopy
 	})
 	var previousBytes int64
 	for passCount, isConverged := 1, false; copying.Err() == nil; passCount++ {
-		// Stopped tasks wait for new markers, even after a cancellation, so the move must fail before the stop.
+		// The last pass needs new markers, so a move without them fails before the stop.
 		if err := o.move.store.CheckMarkerWritable(o.SourceCopyId); err != nil {
 			return err
 		}
