@@ -29,6 +29,8 @@ type copyOrder struct {
 	message string
 	// retryAt is zero before the first failure.
 	retryAt time.Time
+	// isMountable is set if the last attempt has left a copy that tasks may use.
+	isMountable bool
 }
 
 // isPending reports whether the agent has yet to carry out the order, or retries it.
@@ -87,6 +89,7 @@ func (a *Agent) executeOrder(store *volumestore.Store, order *copyOrder) {
 	delete(a.orders.running, copyID)
 	a.orders.finishedCount++
 	outcome := classifyOutcome(err)
+	order.isMountable = order.Marker.GetIsActive() && (err == nil || errors.Is(err, volumestore.ErrNotRewritten))
 	switch isRetried := outcome == statepb.CopyOutcome_COPY_OUTCOME_FAILED; {
 	case err == nil:
 		order.outcome, order.message = outcome, ""

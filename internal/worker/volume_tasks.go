@@ -38,7 +38,7 @@ func (a *Agent) mayMountVolumes(assignment *workerpb.Assignment, assigned *worke
 	return a.findStore(assignment) != nil && !time.Now().Before(a.waitingTasks[getIdentity(assigned)].retryAt) &&
 		!slices.ContainsFunc(assigned.CopyIds, func(copyID uint64) bool {
 			order := a.orders.byCopyID[copyID]
-			return a.orders.running[copyID] || order != nil && (order.outcome != statepb.CopyOutcome_COPY_OUTCOME_DONE || !order.Marker.GetIsActive())
+			return a.orders.running[copyID] || order != nil && !order.isMountable
 		})
 }
 

@@ -2,7 +2,6 @@ package worker
 
 import (
 	"context"
-	"errors"
 	"os"
 	"path/filepath"
 	"strings"
@@ -15,7 +14,6 @@ import (
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
-	"github.com/quorate/quorate/internal/verify/knownissue"
 	"github.com/quorate/quorate/internal/verify/prerequisite"
 	"github.com/quorate/quorate/internal/wire/statepb"
 	"github.com/quorate/quorate/internal/wire/workerpb"
@@ -65,7 +63,11 @@ func (c *fakeCluster) certifyAssignment(assignment *workerpb.Assignment) *worker
 	assignment.WorkerKey, assignment.ChangeCounter = key[:], c.height
 	leaf := api.Encode(assignment)
 	checkpoint.AssignmentsRoot = certificate.HashLeaf(leaf)
-	return &workerpb.AssignmentUpdate{Assignment: leaf, Path: &api.MerkleProof{}, Certificate: c.certify(checkpoint), Specs: [][]byte{volumeSpec}}
+	update := &workerpb.AssignmentUpdate{Assignment: leaf, Path: &api.MerkleProof{}, Certificate: c.certify(checkpoint)}
+	if len(assignment.Tasks) > 0 {
+		update.Specs = [][]byte{volumeSpec}
+	}
+	return update
 }
 
 // commitAssignment makes every manager commit and push assignment, and lets the agent send its status.
@@ -190,30 +192,40 @@ func TestFailedOrderIsRetriedAndKeepsItsMessage(t *testing.T) {
 }
 
 func TestCancelledMoveRestartsItsTaskIfTheSourceCannotWrite(t *testing.T) {
-	var mountErr, violation error
-	runWithStore(t, 5, func(t *testing.T, c *fakeCluster) {
-		c.startVolumeTask()
-		directory := c.getCopyPath(7, "")
-		if mountErr = unix.Mount(directory, directory, "", unix.MS_BIND, ""); mountErr != nil {
-			return
+	for _, hasStopMarker := range []bool{false, true} {
+		var mountErr error
+		runWithStore(t, 5, func(t *testing.T, c *fakeCluster) {
+			c.startVolumeTask()
+			stopOrders := createCopyOrder(7, 3)
+			stopOrders[0].Marker.IsActive, stopOrders[0].Marker.IsMoving = false, true
+			if hasStopMarker {
+				c.commitAssignment(&workerpb.Assignment{CopyOrders: stopOrders})
+			}
+			directory := c.getCopyPath(7, "")
+			if mountErr = unix.Mount(directory, directory, "", unix.MS_BIND, ""); mountErr != nil {
+				return
+			}
+			defer func() { _ = unix.Unmount(directory, unix.MNT_DETACH) }()
+			require.NoError(t, unix.Mount("", directory, "", unix.MS_BIND|unix.MS_REMOUNT|unix.MS_RDONLY, ""))
+			c.commitAssignment(&workerpb.Assignment{CopyOrders: stopOrders})
+			c.expectRunning()
+			c.commitAssignment(&workerpb.Assignment{Tasks: createVolumeTask(2), CopyOrders: createCopyOrder(7, 4)})
+			advanceClock(time.Minute)
+			c.expectVolumeUpdates(&statepb.VolumeUpdate{CopyId: 7, MarkerVersion: 4, Outcome: statepb.CopyOutcome_COPY_OUTCOME_FAILED})
+			c.expectRunning(2)
+
+			// A restore would not find an instance that the marker lacks.
+			joinOrders := createCopyOrder(7, 5)
+			joinOrders[0].Marker.Volumes[0].Numbers = []uint32{1, 2}
+			c.commitAssignment(&workerpb.Assignment{CopyOrders: joinOrders})
+			c.commitAssignment(&workerpb.Assignment{Tasks: createVolumeTask(3), CopyOrders: joinOrders})
+			advanceClock(time.Minute)
+			c.expectRunning()
+		})
+		if mountErr != nil {
+			prerequisite.SkipMissing(t, "a bind mount needs root")
 		}
-		defer func() { _ = unix.Unmount(directory, unix.MNT_DETACH) }()
-		require.NoError(t, unix.Mount("", directory, "", unix.MS_BIND|unix.MS_REMOUNT|unix.MS_RDONLY, ""))
-		stopOrders := createCopyOrder(7, 3)
-		stopOrders[0].Marker.IsActive, stopOrders[0].Marker.IsMoving = false, true
-		c.commitAssignment(&workerpb.Assignment{CopyOrders: stopOrders})
-		c.expectRunning()
-		c.commitAssignment(&workerpb.Assignment{Tasks: createVolumeTask(2), CopyOrders: createCopyOrder(7, 4)})
-		advanceClock(time.Minute)
-		c.expectVolumeUpdates(&statepb.VolumeUpdate{CopyId: 7, MarkerVersion: 4, Outcome: statepb.CopyOutcome_COPY_OUTCOME_FAILED})
-		if len(c.driver.ListRunning()) == 0 {
-			violation = errors.New("the task has not started a minute after the cancellation")
-		}
-	})
-	if mountErr != nil {
-		prerequisite.SkipMissing(t, "a bind mount needs root")
 	}
-	knownissue.ExpectFailure(t, "TASK-161", violation)
 }
 
 func TestTaskWaitsForAnUnmountedDisk(t *testing.T) {

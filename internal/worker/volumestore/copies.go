@@ -54,7 +54,7 @@ func (s *Store) resolveMount(ctx context.Context, request *driver.Task, index in
 	switch {
 	case err != nil:
 		return err
-	case file == nil || !file.Marker.GetIsActive():
+	case file == nil || !s.isMountable(file.Marker):
 		return fmt.Errorf("%w: the store has no active marker for it", ErrMissing)
 	case file.Origin.Type != mount.Type:
 		return fmt.Errorf("it is %s, which the mount at %s cannot use", file.Origin.Source, mount.Target)

@@ -28,6 +28,9 @@ var (
 func (s *Store) ExecuteOrder(ctx context.Context, order *statepb.CopyOrder) error {
 	return s.runChecked(func() error {
 		copyID := order.GetMarker().GetCopyId()
+		if !order.GetMarker().GetIsActive() {
+			s.reactivatedCopies.Delete(copyID)
+		}
 		file, err := s.readMarker(copyID)
 		switch {
 		case err != nil:
@@ -45,8 +48,13 @@ func (s *Store) ExecuteOrder(ctx context.Context, order *statepb.CopyOrder) erro
 
 // updateMarker also writes the marker of a copy that lacks its data, because that data may return.
 func (s *Store) updateMarker(ctx context.Context, order *statepb.CopyOrder, file *markerFile) error {
+	stored := file.Marker
 	file.Marker = order.Marker
-	if err := s.writeMarker(order.Marker.CopyId, file); err != nil {
+	switch err := s.writeMarker(order.Marker.CopyId, file); {
+	case err != nil && isReactivation(stored, order.Marker):
+		s.reactivatedCopies.Store(order.Marker.CopyId, true)
+		return fmt.Errorf("%w; %w", err, ErrNotRewritten)
+	case err != nil:
 		return err
 	}
 	return s.checkData(ctx, order.Marker.CopyId, file)

@@ -62,6 +62,8 @@ type Store struct {
 	// sourceMutexes maps a source to the *sync.Mutex that serializes the orders for its copies, which may share data in place.
 	sourceMutexes sync.Map
 	held          heldVolumes
+	// reactivatedCopies has the IDs of the copies for which an order has ended with ErrNotRewritten, until one makes them inactive.
+	reactivatedCopies sync.Map
 	// spareMutex excludes the readers of markers while a spare, which may have been a marker, is overwritten.
 	spareMutex sync.RWMutex
 }
