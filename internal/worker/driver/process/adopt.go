@@ -57,8 +57,10 @@ func (d *Driver) adoptTasks(entries map[uint64]entry) error {
 			outcome.message, orphanTokens[t.Token] = "exited while the agent was not running", true
 		}
 		if recorded, found := d.findRecordedExit(t.Token); found {
-			outcome, t.Started = recorded, true
+			outcome = recorded
 		}
+		// Only the first entry of a task is synced, so one that records no failed start may have had a process.
+		t.Started = true
 		d.finishTask(t, outcome)
 	}
 	return killProcessesWithTokens(orphanTokens)

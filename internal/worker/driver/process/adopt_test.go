@@ -122,6 +122,19 @@ func TestProcessWithoutStoredPIDIsFoundByItsRecord(t *testing.T) {
 	}
 }
 
+func TestTaskWhoseStartWasNotSyncedCountsAsStarted(t *testing.T) {
+	f := openFixture(t, Config{})
+	f.startTask(1, &api.TaskSpec{})
+	require.NoError(t, f.StopAll(t.Context()))
+	// A power loss leaves the entry that precedes the process.
+	f.editEntry(1, func(e *entry) {
+		e.PID, e.StartTicks, e.Started, e.Healthy, e.Exited, e.Failure, e.BootID = 0, 0, false, false, false, "", "an earlier boot"
+	})
+	f = f.reopen()
+	f.expectExit(1, driver.ExitCodeUnknown, "machine has restarted")
+	require.True(t, f.getStatus(1).Started)
+}
+
 func TestReusedPIDIsNeitherAdoptedNorSignalled(t *testing.T) {
 	bystander := exec.Command("sleep", "1000")
 	bystander.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
