@@ -169,11 +169,10 @@ func (c *rolloutController) needsNewTask(s *store.Service, sl *store.Slot) bool 
 	}
 	// A finished task runs again if the operator has changed it. A new secret version or placement retries only a task
 	// that failed, and under the condition "none" only one that failed during the superseded update.
-	finished := s.GetSlotRevision(sl)
 	mayRetry := s.Config.Spec.GetRestart().GetCondition() != api.RestartCondition_RESTART_CONDITION_NONE ||
 		s.IsRevised(sl) && sl.Restart.ExitRollout != 0 && sl.Restart.ExitRollout == s.Rollout.Number-1
-	return sl.Restart.Failed && mayRetry || !spec.EqualsExceptSecretVersions(finished.Template.Spec, s.Config.Template.Spec) ||
-		!store.BindsEqually(finished.Spec, s.Config.Spec)
+	// The exit of a job that may have run under that condition has cleared ExitRollout.
+	return sl.Restart.Failed && mayRetry && c.store.CanSlotRunAgain(s, sl, false) || !hasSameWork(s.GetSlotRevision(sl), s.Config.ParsedRevision)
 }
 
 // updateSlot gives the current revision to a slot that is unready or outdated. The slot joins the batch, unless it is

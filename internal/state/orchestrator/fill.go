@@ -54,6 +54,9 @@ func (c *replicaController) fillSlotsOfRevision(s *store.Service, r *store.Parse
 		if vacant == nil && !isMissing {
 			return false
 		}
+		if isMissing && c.addFinishedSlot(s) {
+			continue
+		}
 		if isMissing && vacant != nil && !store.IsDirect(vacant.Cause) && store.IsDirect(s.Resizes[0].Cause) {
 			vacant = nil
 		}

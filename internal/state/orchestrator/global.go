@@ -28,10 +28,15 @@ func (c *replicaController) scanWorkers(s *store.Service) {
 	}
 }
 
+// admitsWorker reports whether the placement of s admits w. During a scheduled run, a deploy can only exclude workers.
+func admitsWorker(s *store.Service, w *store.Worker) bool {
+	return s.Config.GetRunRevision().Placement.Admits(w.Terms)
+}
+
 // needsSlotChange reports whether a global service lacks a slot on w, or has one that must go or change.
 // A paused worker, and a down one until its eviction, keeps its slot but gets no new one.
 func (c *replicaController) needsSlotChange(s *store.Service, w *store.Worker) bool {
-	admitted, sl := s.Config.Placement.Admits(w.Terms), s.GetSlot(w.Index+1)
+	admitted, sl := admitsWorker(s, w), s.GetSlot(w.Index+1)
 	if sl == nil {
 		return admitted && w.IsSchedulable() && !s.IsBetweenRuns()
 	}
@@ -49,7 +54,7 @@ func (c *replicaController) needsSlotChange(s *store.Service, w *store.Worker) b
 // mustRemoveFinishedSlot is needsSlotChange for a finished slot. That outlasts a drain or an eviction, and a completed one
 // also the loss of a label, so that its task does not run again when the worker returns.
 func (c currentReplicaRules) mustRemoveFinishedSlot(s *store.Service, sl store.Slot, w *store.Worker) bool {
-	return !s.Config.Placement.Admits(w.Terms) && sl.Restart.Failed && !c.store.RunsJobAtMostOnce(s)
+	return !admitsWorker(s, w) && sl.Restart.Failed && c.store.CanSlotRunAgain(s, &sl, true)
 }
 
 // keepsEvictedSlot reports whether the task of sl stays assigned although w is evicted. No other worker could replace it,
@@ -75,7 +80,7 @@ func (c *replicaController) toggleGlobalSlot(s *store.Service, w *store.Worker, 
 	switch sl := s.GetSlot(w.Index + 1); {
 	case sl == nil:
 		c.placeGlobalSlot(s, w.Index+1, store.Slot{Cause: cause, Revision: s.GetNewSlotRevision(c.store).Number})
-	case c.rules.keepsEvictedSlot(s, *sl, w) || c.tasks.keepsJobSlot(s, sl) || s.Config.Placement.Admits(w.Terms) && !c.scheduler.ReleasesGlobalSlots(w):
+	case c.rules.keepsEvictedSlot(s, *sl, w) || c.tasks.keepsJobSlot(s, sl) || admitsWorker(s, w) && !c.scheduler.ReleasesGlobalSlots(w):
 		next := *sl
 		next.Exempt, next.Rollout = w.Evicted, 0
 		if sl.IsEvicted() && !w.Evicted {
@@ -92,15 +97,27 @@ func (c *replicaController) toggleGlobalSlot(s *store.Service, w *store.Worker, 
 }
 
 // recordInterruption precedes the removal or the eviction of the slot of s on w. It counts no slot that has completed, or that an
-// update of the constraints removes.
+// update of the constraints removes outside a run.
 func (c currentReplicaRules) recordInterruption(s *store.Service, w *store.Worker) {
 	sl := s.GetSlot(w.Index + 1)
-	if sl == nil || sl.IsEvicted() || sl.Phase == store.PhaseFinished && !sl.Restart.Failed {
+	if !isUncompleted(sl) {
 		return
 	}
-	if s.Config.Placement.Admits(w.Terms) || w.Relabeled && !s.GetSlotRevision(sl).Placement.Admits(w.Terms) {
+	// A task may finish on a worker that has lost a label, and so can fail long after the reconciliation of that loss.
+	isExcludedByLabel := (w.Relabeled || hasFailedTask(s, sl)) && !s.GetSlotRevision(sl).Placement.Admits(w.Terms)
+	if admitsWorker(s, w) || isExcludedByLabel || s.GetRunState() == api.JobRunState_JOB_RUN_STATE_RUNNING {
 		s.InterruptedReplicas++
 	}
+}
+
+// isUncompleted reports whether sl, which may be nil, counts as a replica and has not completed.
+func isUncompleted(sl *store.Slot) bool {
+	return sl != nil && !sl.IsEvicted() && (sl.Phase != store.PhaseFinished || sl.Restart.Failed)
+}
+
+// hasFailedTask reports whether the newest exit of sl was a failure of the current work of s.
+func hasFailedTask(s *store.Service, sl *store.Slot) bool {
+	return sl.Restart != nil && sl.Restart.Failed && hasSameWork(s.GetSlotRevision(sl), s.Config.ParsedRevision)
 }
 
 // recordWorkerRemoval precedes the stops of the tasks of w, after which a slot no longer shows that it was evicted.
@@ -157,8 +174,8 @@ func (c *replicaController) placeGlobalSlot(s *store.Service, number uint32, nex
 		next.Revision = r.Number
 		c.tasks.startTask(s, number, next, w.Index)
 	case c.rules.mustRemoveVacantSlot(s, w):
-		// After the reconciliation of w, only a slot that had finished is left, and its next run has not begun.
-		if w.ReconcileCause != nil {
+		// After the reconciliation of w, a slot is left only if its job could finish there, or had finished before an update.
+		if w.ReconcileCause != nil || c.store.IsJob(s) && !c.store.IsBelowLevel6() && hasFailedTask(s, &next) {
 			c.rules.recordInterruption(s, w)
 		}
 		c.tasks.removeSlotAndSchedule(s, number, store.DeferCause(next.Cause))
@@ -173,7 +190,7 @@ func (c *replicaController) placeGlobalSlot(s *store.Service, number uint32, nex
 
 // mustRemoveVacantSlot reports whether s loses its slot on w, which does not take the next task, instead of waiting for w.
 func (c currentReplicaRules) mustRemoveVacantSlot(s *store.Service, w *store.Worker) bool {
-	return c.scheduler.ReleasesGlobalSlots(w) || !s.Config.Placement.Admits(w.Terms)
+	return c.scheduler.ReleasesGlobalSlots(w) || !admitsWorker(s, w)
 }
 
 // wakeGlobalSlots queues the unplaced slots that now fit on w.

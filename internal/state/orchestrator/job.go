@@ -55,7 +55,7 @@ func (c *taskController) isRunningJob(t *store.Task) bool {
 // mayFinishJob reports whether t, which may be nil, is a running job that no other task replaces. Under the condition
 // on-failure, a worker that cannot run t loses it like any other task.
 func (c *taskController) mayFinishJob(t *store.Task) bool {
-	return c.isRunningJob(t) && (c.store.RunsJobAtMostOnce(c.store.FindService(t.Template.ServiceID)) || c.store.IsRestoredJobTask(t) || !c.hasUnavailableWorker(t))
+	return c.isRunningJob(t) && (!c.store.CanRunAgain(t, true) || !c.hasUnavailableWorker(t))
 }
 
 // hasUnavailableWorker reports whether the worker of t is evicted, or cannot start t.
@@ -79,7 +79,7 @@ func (c *taskController) mustLeaveWorker(s *store.Service, w *store.Worker, t *s
 	if !s.IsGlobal() && c.store.UsesData(t) && (isPinned(c.store, t) || !w.CanAct()) {
 		return false
 	}
-	return w.IsDraining() || c.hasUnavailableWorker(t) || !s.Config.Placement.Admits(w.Terms)
+	return w.IsDraining() || c.hasUnavailableWorker(t) || !admitsWorker(s, w)
 }
 
 // reconcileJob sets or clears the drain deadline of t, for which mayFinishJob holds, and interrupts t once that has
@@ -149,6 +149,9 @@ func (c *taskController) interruptJob(t *store.Task, cause *api.Cause, reason ap
 func (c *taskController) applyJobOutcome(t *store.Task, outcome jobOutcome) {
 	s, w := c.store.FindService(t.Template.ServiceID), c.store.GetWorkerOf(t.ID)
 	sl := s.GetSlot(t.Slot)
+	if sl == nil {
+		c.applyRemovedReplicaExit(s, t, outcome)
+	}
 	if !c.awaitsJobOutcome(s, sl) || sl.PredecessorID != t.ID {
 		return
 	}
@@ -157,26 +160,32 @@ func (c *taskController) applyJobOutcome(t *store.Task, outcome jobOutcome) {
 	switch {
 	case outcome == jobCompleted:
 		c.finishJob(s, t, &statepb.TaskStatusUpdate{})
-	case c.store.IsRestoredJobTask(t):
-		c.finishJob(s, t, &statepb.TaskStatusUpdate{ExitCode: interruptedExitCode, Message: fmt.Sprintf(
-			"the job was interrupted on worker %s; it is from the backup, and the old cluster may have run it since", w.Spec.GetName())})
-	case outcome == jobInterrupted && c.store.RunsJobAtMostOnce(s):
-		c.finishJob(s, t, &statepb.TaskStatusUpdate{ExitCode: interruptedExitCode, Message: fmt.Sprintf(
-			"the job was interrupted on worker %s and may have done any part of its work; the restart condition none does not run it again", w.Spec.GetName())})
-	case s.IsGlobal() && (w.IsDraining() || w.Evicted || !s.Config.Placement.Admits(w.Terms)):
+	case !c.store.CanRunAgain(t, outcome != jobNotStarted):
+		c.finishJob(s, t, &statepb.TaskStatusUpdate{ExitCode: interruptedExitCode, Message: c.describeInterruption(t, w)})
+	case s.IsGlobal() && (w.IsDraining() || w.Evicted || !admitsWorker(s, w)):
 		s.InterruptedReplicas++
 		c.store.WriteSlot(s, t.Slot, nil)
 	}
+}
+
+// describeInterruption says why the job t, which was stopped on w, does not run again.
+func (c *taskController) describeInterruption(t *store.Task, w *store.Worker) string {
+	if c.store.IsRestoredJobTask(t) {
+		return fmt.Sprintf("the job was interrupted on worker %s; it is from the backup, and the old cluster may have run it since", w.Spec.GetName())
+	}
+	return fmt.Sprintf("the job was interrupted on worker %s and may have done any part of its work; the restart condition none does not run it again", w.Spec.GetName())
+}
+
+// makeFinishedSlot returns a slot that has its outcome without an exit to which the restart policy applies.
+func (c *taskController) makeFinishedSlot(cause *api.Cause, revision uint64, hasFailed bool) *store.Slot {
+	return &store.Slot{Phase: store.PhaseFinished, Cause: cause, Revision: revision, Restart: &store.RestartState{WindowClockMs: c.store.ClockMs, Failed: hasFailed}}
 }
 
 // finishJob makes exit the result of the slot that waits for t.
 func (c *taskController) finishJob(s *store.Service, t *store.Task, exit *statepb.TaskStatusUpdate) {
 	previous, hasFailed := s.GetSlot(t.Slot), exit.GetExitCode() != 0
 	description := c.recordExit(s, t, exit)
-	next := &store.Slot{
-		Phase: store.PhaseFinished, Cause: previous.Cause, Revision: previous.Revision,
-		Restart: &store.RestartState{WindowClockMs: c.store.ClockMs, Failed: hasFailed},
-	}
+	next := c.makeFinishedSlot(previous.Cause, previous.Revision, hasFailed)
 	c.revisions.rules.recordProgress(s, *previous, !hasFailed)
 	c.emitFailureEvent(s, next, description)
 	c.store.WriteSlot(s, t.Slot, next)

@@ -10,6 +10,8 @@ import (
 
 const restoredJobFailure = "the replica had no task in the backup, and the old cluster may have run it since; `quorate job run` runs the job again"
 
+const restoredRolloutFailure = "the cluster has been restored, and the old one may have continued the job"
+
 // restoreCause is shared by all slots that a restore ends, and never modified.
 var restoreCause = &api.Cause{Kind: api.CauseKind_CAUSE_KIND_CONTINUATION}
 
@@ -32,7 +34,7 @@ func (o *Orchestrator) failJobsAtRestore() {
 			o.startRun(s)
 		}
 		if s.Rollout.IsActive() {
-			o.rollouts.failRollout(s, "the cluster has been restored, and the old one may have continued the job", nil)
+			o.rollouts.failRollout(s, restoredRolloutFailure, nil)
 		}
 		for index, sl := s.Slots.Seek(0); sl != nil; index, sl = s.Slots.Seek(index + 1) {
 			if sl = s.GetSlot(index + 1); sl.Phase != store.PhaseFinished && (sl.TaskID == 0 || o.store.FindTask(sl.TaskID).Held) {
@@ -44,6 +46,12 @@ func (o *Orchestrator) failJobsAtRestore() {
 		o.failMissingReplicas(s)
 		o.store.Queues.Enqueue(s)
 	}
+}
+
+// isPausedByRestore reports whether failJobsAtRestore has paused the rollout of s. Only a command for s itself may resume that.
+func (o *Orchestrator) isPausedByRestore(s *store.Service) bool {
+	isRestoreMessage := s.Rollout.Message == "update paused: "+restoredRolloutFailure || s.Rollout.Message == "rollback paused: "+restoredRolloutFailure
+	return !o.store.IsBelowLevel6() && s.Rollout.IsPaused() && isRestoreMessage
 }
 
 // hasUnfinishedWork reports whether the job s can start a task without another command or instant of its schedule.
@@ -59,7 +67,7 @@ func (o *Orchestrator) failMissingReplicas(s *store.Service) {
 	if s.IsGlobal() {
 		for index, w := range o.store.Workers.Ascend(0) {
 			// A worker that was down in the backup may have returned to the old cluster.
-			if s.GetSlot(index+1) == nil && s.Config.Placement.Admits(w.Terms) && w.Availability == api.Availability_AVAILABILITY_ACTIVE {
+			if s.GetSlot(index+1) == nil && admitsWorker(s, w) && w.Availability == api.Availability_AVAILABILITY_ACTIVE {
 				o.failSlotAtRestore(s, index+1, revision)
 			}
 		}
@@ -75,7 +83,5 @@ func (o *Orchestrator) failMissingReplicas(s *store.Service) {
 
 func (o *Orchestrator) failSlotAtRestore(s *store.Service, number uint32, revision uint64) {
 	s.LastFailure = restoredJobFailure
-	o.store.WriteSlot(s, number, &store.Slot{
-		Phase: store.PhaseFinished, Cause: restoreCause, Revision: revision, Restart: &store.RestartState{WindowClockMs: o.store.ClockMs, Failed: true},
-	})
+	o.store.WriteSlot(s, number, o.tasks.makeFinishedSlot(restoreCause, revision, true))
 }

@@ -48,7 +48,7 @@ func (o *Orchestrator) queueDueJobs() {
 // advanceJob is the first step of each turn of a service with a job record.
 func (o *Orchestrator) advanceJob(s *store.Service) {
 	isOverdue := func() bool { return s.Job.DeadlineClockMs != 0 && s.Job.DeadlineClockMs <= o.store.ClockMs }
-	if s.IsRunFinished() {
+	if o.rules.endChangedRun(s); s.IsRunFinished() {
 		o.finishRun(s)
 	} else if s.GetRunState() == api.JobRunState_JOB_RUN_STATE_RUNNING && isOverdue() {
 		o.endRun(s, api.JobRunState_JOB_RUN_STATE_TIMED_OUT, describeTimeout(s), scheduleCause)
@@ -69,6 +69,23 @@ func (o *Orchestrator) advanceJob(s *store.Service) {
 	s.Resizes = nil
 	if s.IsRunUnblocked() || s.GetRunState() == api.JobRunState_JOB_RUN_STATE_WAITING && isOverdue() {
 		o.startRun(s)
+	}
+}
+
+// endChangedRun ends the running run of a job without a schedule before a scale-down or a new task spec stops one of its tasks.
+// The tasks that follow belong to that command. Replicas that a scale-up adds belong to the run.
+func (o currentOrchestratorRules) endChangedRun(s *store.Service) {
+	if s.IsScheduled() || s.GetRunState() != api.JobRunState_JOB_RUN_STATE_RUNNING {
+		return
+	}
+	hasNewWork := !hasSameWork(s.Config.ResolveRevision(s.Job.Status.GetLastRun().Revision), s.Config.ParsedRevision)
+	switch {
+	case s.Replicas < s.Job.Replicas || hasNewWork && s.HasOnlyFinishedSlots():
+		o.finishRun(s)
+	case hasNewWork:
+		o.endRun(s, api.JobRunState_JOB_RUN_STATE_REPLACED, fmt.Sprintf("revision %d has replaced its tasks", s.Config.Number), store.DeferCause(s.Job.Cause))
+	case s.Replicas > s.Job.Replicas:
+		editJob(s).Replicas = s.Replicas
 	}
 }
 
@@ -147,7 +164,7 @@ func (o *Orchestrator) startRun(s *store.Service) {
 	if timeoutMs := s.Config.Spec.GetSchedule().GetTimeoutMs(); timeoutMs != 0 {
 		job.DeadlineClockMs = o.store.ClockMs + int64(timeoutMs)
 	}
-	if s.LastFailure = ""; s.IsGlobal() {
+	if s.LastFailure, s.RemovedReplicas = "", nil; s.IsGlobal() {
 		s.Scan = store.Scan{Cause: job.Cause}
 	} else if s.Replicas > 0 {
 		s.Resizes = []store.Resize{{Cause: job.Cause, Target: s.Replicas}}
@@ -155,10 +172,13 @@ func (o *Orchestrator) startRun(s *store.Service) {
 	o.effects.emitEvent("job.started", s.GetName(), fmt.Sprintf("run %d, revision %d", run.Number, run.Revision))
 }
 
-// finishRun ends the running run of s, whose slots have all finished.
+// finishRun ends the running run of s, whose slots have all finished, or whose replica count has been lowered.
 func (o *Orchestrator) finishRun(s *store.Service) {
 	state, message := api.JobRunState_JOB_RUN_STATE_FAILED, ""
 	switch {
+	case s.GetSlotTarget() < s.Job.Replicas && s.GetCompletedCount() < s.Job.Replicas && !o.store.IsBelowLevel6():
+		state = api.JobRunState_JOB_RUN_STATE_REPLACED
+		message = fmt.Sprintf("the job was scaled from %d to %d replicas before it completed", s.Job.Replicas, s.Replicas)
 	case s.FailedCount > 0:
 		message = appendLastFailure(fmt.Sprintf("%d of %d replicas failed", s.FailedCount, s.GetDesiredCount()), s)
 	case s.InterruptedReplicas != s.Job.InterruptedReplicas:
@@ -202,7 +222,7 @@ func (o *Orchestrator) endRun(s *store.Service, state api.JobRunState, message s
 	} else {
 		o.effects.emitEvent("job.failed", s.GetName(), fmt.Sprintf("run %d: %s", run.Number, message))
 	}
-	if s.IsScheduled() {
+	if o.revisions.recordRunOutcome(s, run); s.IsScheduled() {
 		o.releaseSlots(s, cause)
 	}
 }

@@ -14,6 +14,7 @@ func (o *Orchestrator) RaiseFeatureLevel(level uint32) {
 	// The new level may select other volume rules.
 	defer o.connectControllers()
 	defer o.store.MigrateLevel4Reservations()
+	defer o.store.MigrateLevel5Runs()
 	if level >= 5 && o.store.IsBelowLevel5() {
 		// The migration to level 5 starts from the records of level 4.
 		o.RaiseFeatureLevel(4)

@@ -18,7 +18,8 @@ func (o currentOrchestratorRules) planRestart(s *store.Service, t *store.Task, p
 		next = *previous
 	}
 	next.ExitRollout = s.Rollout.Number * uint32(store.CountIf(isCurrent))
-	if windowMs := int64(policy.GetWindowMs()); windowMs != 0 && o.store.ClockMs-next.WindowClockMs >= windowMs {
+	// The attempts of a scheduled run count until its end, or it could fail forever and make the schedule skip all later runs.
+	if windowMs := int64(policy.GetWindowMs()); windowMs != 0 && (!s.IsScheduled() || o.store.IsBelowLevel6()) && o.store.ClockMs-next.WindowClockMs >= windowMs {
 		next.WindowClockMs, next.WindowAttempts = o.store.ClockMs, 0
 	}
 	if t.HasBeenReady() && o.store.ClockMs-t.RunningClockMs >= backoffResetMs {
@@ -28,7 +29,7 @@ func (o currentOrchestratorRules) planRestart(s *store.Service, t *store.Task, p
 	maxAttempts := spec.GetMaxAttempts(s.Config.Spec)
 	if condition := policy.GetCondition(); condition == api.RestartCondition_RESTART_CONDITION_NONE ||
 		condition == api.RestartCondition_RESTART_CONDITION_ON_FAILURE && exitCode == 0 ||
-		maxAttempts != 0 && next.WindowAttempts >= maxAttempts || o.store.IsRestoredJobTask(t) {
+		maxAttempts != 0 && next.WindowAttempts >= maxAttempts || !o.store.CanRunAgain(t, false) {
 		return &next, store.PhaseFinished
 	}
 	next.DueClockMs = o.store.ClockMs + taskspec.ComputeBackoffMs(spec.GetRestartDelayMs(policy), next.ConsecutiveExits)

@@ -90,6 +90,9 @@ func (c currentRevisionRules) replaceConfig(s *store.Service, next *store.Servic
 	} else if !nextSpec.GetJob() {
 		s.Job = nil
 	}
+	if s.RemovedReplicas != nil && (!nextSpec.GetJob() || !hasSameWork(previous.ParsedRevision, next.ParsedRevision)) {
+		s.RemovedReplicas = nil
+	}
 	c.store.SetConfig(s, next)
 	c.rules.retryUnplacedSlots(s)
 }
@@ -122,6 +125,14 @@ func (currentRevisionRules) selectEvictedRevision(revisions []*api.Revision) int
 
 // evaluateRevision returns the outcome of the current revision so far.
 func (c currentRevisionRules) evaluateRevision(s *store.Service) api.RevisionOutcome {
+	if s.Config.Spec.GetJob() {
+		return evaluateJobRevision(s)
+	}
+	return c.evaluateServerRevision(s)
+}
+
+// evaluateServerRevision is evaluateRevision for a service that is no job.
+func (c *revisionController) evaluateServerRevision(s *store.Service) api.RevisionOutcome {
 	if s.Proven && s.Rollout.IsActive() {
 		// The rollout only replaces tasks that have returned since the revision succeeded.
 		return api.RevisionOutcome_REVISION_OUTCOME_SUCCEEDED
@@ -178,7 +189,7 @@ func (c currentRevisionRules) awaitsProvingExit(s *store.Service, t *store.Task)
 
 // provesRevision reports whether t has the current task spec, and has been ready for longer than in a crash loop.
 func (c *revisionController) provesRevision(s *store.Service, t *store.Task) bool {
-	return t.Template.RunsLike(s.Config.Template) && t.HasBeenReady() &&
+	return t.Template.RunsLike(s.Config.Template) && t.HasBeenReady() && !c.isProvedByCompletion(s) &&
 		c.store.ClockMs-t.RunningClockMs >= max(backoffResetMs, spec.GetMonitorMs(s.Config.Spec.GetUpdate()))
 }
 

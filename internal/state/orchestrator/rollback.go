@@ -33,7 +33,7 @@ func (o *Orchestrator) RollbackService(
 	if err := cmp.Or(o.selectRuntime(s, next), resolveSecrets(next, secrets), o.checkSpecQuota(s, next), o.store.CheckPortsAndNames(s, next)); err != nil {
 		return 0, err
 	}
-	if err := checkJobChange(s, next); err != nil {
+	if err := cmp.Or(checkJobChange(s, next), o.checkJobConversion(s, next), o.checkJobRollback(s, operation, target)); err != nil {
 		return 0, err
 	}
 	o.offerRollbackCredentials(s, next, storedCredentials, preferred, s.Config.Spec)

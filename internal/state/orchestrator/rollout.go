@@ -164,9 +164,12 @@ func (c *rolloutController) failRollout(s *store.Service, reason string, fallbac
 	c.effects.emitEvent("rollout.rollback", s.GetName(), message)
 }
 
-// checkFallback refuses an automatic rollback during the transfer of a volume, and applies the checks of a manual rollback.
+// checkFallback refuses an automatic rollback to a job, or during the transfer of a volume, and applies the checks of a manual rollback.
 // Those can fail only for an update that began below feature level 4, which did not reserve the ports of fallback.
 func (c currentRolloutRules) checkFallback(s *store.Service, fallback *api.Revision) error {
+	if err := checkJobFallback(s, fallback); err != nil && !c.store.IsBelowLevel6() {
+		return err
+	}
 	if err := c.volumes.checkRollback(s, fallback.GetSpec(), true); err != nil {
 		return err
 	}
@@ -201,7 +204,7 @@ func (c currentRolloutRules) recordRolloutOutcome(s *store.Service, r store.Roll
 		s.FallbackReplicas = nil
 	}
 	hasFailed = 2*r.Failures > s.GetDesiredCount()
-	s.Proven = s.Proven || (r.HasReadyTask || s.GetUpdatedCount() > 0) && !hasFailed
+	s.Proven = s.Proven || (r.HasReadyTask || s.GetUpdatedCount() > 0) && !hasFailed && !c.revisions.isProvedByCompletion(s)
 	if s.IsGlobal() && s.PhaseCounts[store.PhaseUnplaced] > 0 {
 		s.Scan = store.Scan{Cause: r.Cause}
 		c.store.Queues.Enqueue(s)

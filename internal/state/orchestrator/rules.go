@@ -84,6 +84,10 @@ type orchestratorRules interface {
 	revertSlot(s *store.Service, number uint32, cause *api.Cause)
 	recordStoppedTask(t *store.Task)
 
+	// Jobs.
+
+	endChangedRun(s *store.Service)
+
 	// The order and the budget of reconciliation.
 
 	getBacklogFactor() int

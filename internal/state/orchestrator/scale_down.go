@@ -13,8 +13,7 @@ func (c *replicaController) removeExcessSlots(s *store.Service) {
 	var crowded *scheduler.Selector
 	for s.Slots.Len() > int(s.GetSlotTarget()) && c.work.hasBudget() {
 		if c.volumes.hasNumberedSlots(s) {
-			c.tasks.removeSlot(s, findHighestSlot(s), s.Resizes[0].Cause, getScaleDownReason(s))
-			finishResizeStep(s)
+			c.removeExcessSlot(s, findHighestSlot(s))
 			continue
 		}
 		number, canaryNumber := c.rules.findUnavailableSlot(s)
@@ -42,8 +41,7 @@ func (c *replicaController) removeExcessSlots(s *store.Service) {
 			crowded.Advance()
 			number = c.scheduler.SelectSlotOnWorker(s, c.store.Workers.Get(workerIndex), canaryNumber)
 		}
-		c.tasks.removeSlot(s, number, s.Resizes[0].Cause, getScaleDownReason(s))
-		finishResizeStep(s)
+		c.removeExcessSlot(s, number)
 	}
 }
 

@@ -35,7 +35,7 @@ func (o *Orchestrator) DeployService(commandID certificate.Hash, operation *api.
 		o.checkReplicaQuota(next.GetName(), existing, replicas), o.checkSpecQuota(existing, next), o.store.CheckPortsAndNames(existing, next)); err != nil {
 		return 0, err
 	}
-	if err := cmp.Or(checkCanaryUpdate(existing, next), checkJobChange(existing, next)); err != nil {
+	if err := cmp.Or(checkCanaryUpdate(existing, next), checkJobChange(existing, next), o.checkJobConversion(existing, next)); err != nil {
 		return 0, err
 	}
 	if existing != nil {
@@ -293,8 +293,9 @@ func (o *Orchestrator) RollSecret(commandID certificate.Hash, name string, versi
 
 // applySecretVersion makes next, which has a new version of the secret with name, the current spec.
 func (o currentOrchestratorRules) applySecretVersion(s *store.Service, next *api.ServiceSpec, name string, cause *api.Cause) {
-	if !store.ReplacesTasks(s.Config.Spec, next) {
-		// New registry credentials replace no task, so they neither retry a rollout nor clear its outcome.
+	if !store.ReplacesTasks(s.Config.Spec, next) || o.isPausedByRestore(s) {
+		// New registry credentials replace no task, so they neither retry a rollout nor clear its outcome. The retry of a
+		// restored job's rollout could repeat the work of the old cluster.
 		o.revisions.addRevision(s, next, false, cause)
 		return
 	}

@@ -202,7 +202,8 @@ func (sc *Scheduler) listCandidates(request *PreemptionRequest, w *store.Worker)
 			if candidate.rank = rankStopping; isExpected && (sl == nil || s.GetRank() >= request.HighestRank) {
 				candidates = append(candidates, candidate)
 			}
-		} else if sc.isPreemptible(request, s, t.Template) && sl.TaskID == t.ID && sl.PredecessorID == 0 && sl.AwaitedTaskID == 0 {
+		} else if sc.isPreemptible(request, s, t.Template) && (sc.store.IsBelowLevel6() || sc.store.CanRunAgain(t, true)) &&
+			sl.TaskID == t.ID && sl.PredecessorID == 0 && sl.AwaitedTaskID == 0 {
 			candidates = append(candidates, candidate)
 		}
 	}

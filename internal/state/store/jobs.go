@@ -1,6 +1,9 @@
 package store
 
 import (
+	"cmp"
+	"slices"
+
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/internal/state/spec"
 	"github.com/quorate/quorate/internal/state/stable"
@@ -45,9 +48,12 @@ func (st *Store) RecordTimeAfterRestore() {
 func (st *Store) IsRestoreTimeUnknown() bool { return st.Jobs.RestoredAtMs == unknownRestoreTime }
 
 // IsRestoredJobTask reports whether t is a task of a job that the old cluster of a restore has created. That cluster may have
-// run t to its end, and its successors too. The ID of a restore is the task sequence at which the restored cluster began.
-func (st *Store) IsRestoredJobTask(t *Task) bool {
-	return GetTaskSequence(t.ID) < st.Catalog.lastRestoreID && st.IsJobTask(t)
+// run t to its end, and its successors too.
+func (st *Store) IsRestoredJobTask(t *Task) bool { return st.isFromBackup(t.ID) && st.IsJobTask(t) }
+
+// isFromBackup reports whether taskID precedes the newest restore, whose ID is the task sequence at which the restored cluster began.
+func (st *Store) isFromBackup(taskID uint64) bool {
+	return GetTaskSequence(taskID) < st.Catalog.lastRestoreID
 }
 
 // FindDueJob returns the job that has needed a turn for the longest time.
@@ -86,6 +92,38 @@ func (st *Store) IndexJob(s *Service) {
 
 // IsScheduled reports whether s is a job with a schedule, and has not been removed.
 func (s *Service) IsScheduled() bool { return s.Job != nil && s.Config.Spec.GetSchedule() != nil }
+
+// GetRunRevision returns the revision whose placement admits the workers of a job's tasks, and of a global service's slots. That
+// is the current one, unless a deploy has replaced the revision of a scheduled run.
+func (c *ServiceConfig) GetRunRevision() *ParsedRevision {
+	return cmp.Or(c.runRevision, c.ParsedRevision)
+}
+
+// deriveRunRevision restricts the revision of a scheduled run to the workers that the current constraints admit too.
+func (st *Store) deriveRunRevision(c *ServiceConfig) {
+	if c.runRevision = nil; st.IsBelowLevel6() || c.Spec.GetSchedule() == nil || len(c.Retained) == 0 {
+		return
+	}
+	run := *c.Retained[0]
+	ownConstraints := run.Placement.Constraints[:len(run.Placement.Constraints)-run.addedConstraintCount]
+	run.Placement.Constraints, run.addedConstraintCount = slices.Concat(ownConstraints, c.ListStatedConstraints()), c.statedConstraintCount
+	c.runRevision, c.Retained = &run, slices.Concat([]*ParsedRevision{&run}, c.Retained[1:])
+}
+
+// MigrateLevel5Runs follows every raise. It derives what the load of a snapshot would derive at the new level.
+func (st *Store) MigrateLevel5Runs() {
+	var indexes []uint32
+	for index, s := range st.Services.Ascend(0) {
+		if !st.IsBelowLevel6() && s.Config.Spec.GetSchedule() != nil && len(s.Config.Retained) > 0 && s.Config.runRevision == nil {
+			indexes = append(indexes, index)
+		}
+	}
+	for _, index := range indexes {
+		s := st.EditService(index)
+		st.SetConfig(s, new(*s.Config))
+		st.Queues.Enqueue(s)
+	}
+}
 
 // GetRunState returns the state of the newest run of s, if it has one.
 func (s *Service) GetRunState() api.JobRunState { return s.Job.GetStatus().GetLastRun().GetState() }

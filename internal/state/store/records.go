@@ -179,7 +179,7 @@ func (records *ServiceRecords) Fill(s *Service) *statepb.ServiceRecord {
 		Id: s.ID, Version: s.Version, Replicas: s.Replicas, Removed: s.Removed, Blocked: s.Blocked,
 		QueuePosition: s.QueuePosition, WakeClockMs: s.wakeClockMs, CreatedAtMs: s.CreatedAtMs, UpdatedAtMs: s.UpdatedAtMs,
 		Rollout: &records.rollout, Scan: &records.scan, LastFailure: s.LastFailure, Proven: s.Proven, FallbackReplicas: s.FallbackReplicas,
-		OfflineRestartCursor: s.OfflineRestartCursor, RegionLosses: s.RegionLosses, Job: s.Job,
+		OfflineRestartCursor: s.OfflineRestartCursor, RegionLosses: s.RegionLosses, Job: s.Job, RemovedReplicas: s.RemovedReplicas,
 		FailureEventSeverity: uint32(s.FailureEvent.Severity), FailureEventExpiryClockMs: s.FailureEvent.ExpiryClockMs,
 		CreationCommandId: s.CreationCommandID, PredecessorServiceId: s.PredecessorServiceID, InterruptedReplicas: s.InterruptedReplicas,
 		CountChange: s.CountChange, PreemptionClockMs: s.PreemptionClockMs, LacksVictims: s.LacksVictims,
@@ -196,7 +196,7 @@ func (st *Store) LoadServiceRecord(s *Service, record *statepb.ServiceRecord) {
 	s.CreatedAtMs, s.UpdatedAtMs, s.LastFailure = record.GetCreatedAtMs(), record.GetUpdatedAtMs(), record.GetLastFailure()
 	s.Proven, s.FallbackReplicas, s.CreationCommandID = record.GetProven(), record.FallbackReplicas, record.GetCreationCommandId()
 	s.PredecessorServiceID, s.InterruptedReplicas = record.GetPredecessorServiceId(), record.GetInterruptedReplicas()
-	s.CountChange, s.Job = record.GetCountChange(), record.GetJob()
+	s.CountChange, s.Job, s.RemovedReplicas = record.GetCountChange(), record.GetJob(), record.GetRemovedReplicas()
 	s.PreemptionClockMs, s.LacksVictims = record.GetPreemptionClockMs(), record.GetLacksVictims()
 	s.OfflineRestartCursor, s.RegionLosses = record.GetOfflineRestartCursor(), record.GetRegionLosses()
 	s.FailureEvent = FailureEvent{Severity: FailureSeverity(record.GetFailureEventSeverity()), ExpiryClockMs: record.GetFailureEventExpiryClockMs()}

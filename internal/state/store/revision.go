@@ -20,6 +20,8 @@ type ParsedRevision struct {
 	Bindings []Binding
 	// statedConstraintCount is the number of leading constraints of Placement that the operator has stated.
 	statedConstraintCount int
+	// addedConstraintCount is the number of trailing constraints that deriveRunRevision has taken from the current revision.
+	addedConstraintCount int
 	// ChecksImageVolumes is that of api.Revision.
 	ChecksImageVolumes bool
 }
@@ -48,6 +50,8 @@ type ServiceConfig struct {
 	// or suspended.
 	// Each entry also stands for the revisions between it and the previous entry, which replaced no task.
 	Retained []*ParsedRevision
+	// runRevision is nil or Retained[0]. SetConfig derives it.
+	runRevision *ParsedRevision
 	// footprint and publishedPorts are derived by SetConfig, from ListActiveSpecs.
 	footprint      specFootprint
 	publishedPorts []publishedPort
@@ -210,6 +214,7 @@ func RestrictsEqually(a, b *api.ServiceSpec) bool {
 func (st *Store) SetConfig(s *Service, next *ServiceConfig) {
 	st.SetBlocked(s, false)
 	if next != nil {
+		st.deriveRunRevision(next)
 		next.footprint, next.FallbackConstraints = measureSpecFootprint(next), s.Config.parseConstraints(next.Fallback.GetSpec())
 		next.publishedPorts = listPublishedPorts(slices.Collect(next.ListActiveSpecs())...)
 	}
@@ -236,12 +241,12 @@ func (st *Store) retainConfig(s *Service, c *ServiceConfig, delta int) {
 	}
 }
 
-// GetGlobalSlotRevision returns the revision that sl starts on w: the current one if only that admits w.
+// GetGlobalSlotRevision returns the revision that sl starts on w: that of GetRunRevision if its own does not admit w.
 func (s *Service) GetGlobalSlotRevision(sl *Slot, w *Worker) *ParsedRevision {
 	if r := s.GetSlotRevision(sl); r.Placement.Admits(w.Terms) {
 		return r
 	}
-	return s.Config.ParsedRevision
+	return s.Config.GetRunRevision()
 }
 
 // FindRollbackTarget returns the earlier revision with number or, for 0, the newest one that succeeded. If none did,

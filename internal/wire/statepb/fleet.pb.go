@@ -1939,9 +1939,11 @@ type ServiceRecord struct {
 	PreemptionClockMs int64 `protobuf:"varint,140,opt,name=preemption_clock_ms,json=preemptionClockMs,proto3" json:"preemption_clock_ms,omitempty"`
 	LacksVictims      bool  `protobuf:"varint,141,opt,name=lacks_victims,json=lacksVictims,proto3" json:"lacks_victims,omitempty"`
 	// From feature level 5.
-	Job           *JobRecord `protobuf:"bytes,210,opt,name=job,proto3" json:"job,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Job *JobRecord `protobuf:"bytes,210,opt,name=job,proto3" json:"job,omitempty"`
+	// The outcomes of the replicas of a job that scale-downs have removed, as store.RemovedReplicas encodes them. From feature level 6.
+	RemovedReplicas []uint32 `protobuf:"varint,211,rep,packed,name=removed_replicas,json=removedReplicas,proto3" json:"removed_replicas,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ServiceRecord) Reset() {
@@ -2152,6 +2154,13 @@ func (x *ServiceRecord) GetLacksVictims() bool {
 func (x *ServiceRecord) GetJob() *JobRecord {
 	if x != nil {
 		return x.Job
+	}
+	return nil
+}
+
+func (x *ServiceRecord) GetRemovedReplicas() []uint32 {
+	if x != nil {
+		return x.RemovedReplicas
 	}
 	return nil
 }
@@ -3024,7 +3033,7 @@ const file_internal_wire_statepb_fleet_proto_rawDesc = "" +
 	"\x11consecutive_exits\x18\x04 \x01(\rR\x10consecutiveExits\x12!\n" +
 	"\fexit_rollout\x18\x05 \x01(\rR\vexitRollout\x12\x16\n" +
 	"\x06failed\x18\x06 \x01(\bR\x06failed\x12%\n" +
-	"\x0efailed_workers\x18\a \x03(\rR\rfailedWorkers\"\x81\t\n" +
+	"\x0efailed_workers\x18\a \x03(\rR\rfailedWorkers\"\xad\t\n" +
 	"\rServiceRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x1a\n" +
@@ -3052,7 +3061,8 @@ const file_internal_wire_statepb_fleet_proto_rawDesc = "" +
 	"\fcount_change\x18\x1e \x01(\v2\x1d.quorate.v1.CountChangeRecordR\vcountChange\x12/\n" +
 	"\x13preemption_clock_ms\x18\x8c\x01 \x01(\x03R\x11preemptionClockMs\x12$\n" +
 	"\rlacks_victims\x18\x8d\x01 \x01(\bR\flacksVictims\x12(\n" +
-	"\x03job\x18\xd2\x01 \x01(\v2\x15.quorate.v1.JobRecordR\x03jobB\x14\n" +
+	"\x03job\x18\xd2\x01 \x01(\v2\x15.quorate.v1.JobRecordR\x03job\x12*\n" +
+	"\x10removed_replicas\x18\xd3\x01 \x03(\rR\x0fremovedReplicasB\x14\n" +
 	"\x12_fallback_replicas\"\xde\x01\n" +
 	"\tJobRecord\x12-\n" +
 	"\x06status\x18\x01 \x01(\v2\x15.quorate.v1.JobStatusR\x06status\x12\x1a\n" +
