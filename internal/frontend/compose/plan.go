@@ -120,6 +120,9 @@ func (s *Stack) PlanDeploy(current []*api.ServiceInfo, secrets []*api.SecretInfo
 		}
 		plan.Preconditions.ExpectService(desired.Name, existing)
 		plan.addService(desired.CloneVT(), existing.GetSpec(), newestVersions)
+		if err := checkJobCount(desired, existing.GetSpec(), plan.Changes[len(plan.Changes)-1]); err != nil {
+			return nil, err
+		}
 		if existing != nil && (s.hasAlternateCredentials || existing.Spec.Task.GetRepository() != desired.Task.GetRepository()) && !s.pullsCurrentImage(desired.Name) {
 			plan.deferCredentialsWrite(existing.Spec.Task, desired.Task)
 		}

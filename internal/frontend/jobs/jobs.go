@@ -38,6 +38,9 @@ type Tracker struct {
 	requestedCount, completedCount uint32
 	// failingSince is the time of the first failure since a replica last completed, or zero.
 	failingSince time.Time
+	// failureCount counts the different values of LastFailure, of which lastFailure is the newest.
+	failureCount uint64
+	lastFailure  string
 	// previous is the last status, or nil.
 	previous *api.ServiceInfo
 	// initialInterruptions is the InterruptedReplicas of the command, or else of the first status that has them.
@@ -65,6 +68,9 @@ func (t *Tracker) UpdateState(now time.Time, job *api.ServiceInfo) (State, error
 	}
 	if isRetrying(job) && t.failingSince.IsZero() {
 		t.failingSince = now
+	}
+	if isRetrying(job) && job.LastFailure != t.lastFailure {
+		t.failureCount, t.lastFailure = t.failureCount+1, job.LastFailure
 	}
 	if t.runCommand != nil {
 		return t.getRunState(now, job)
@@ -108,8 +114,10 @@ func isRetrying(job *api.ServiceInfo) bool { return job.RestartingTasks > 0 && j
 
 // keepsFailing reports whether job has failed for retryPeriod, and its restart policy never gives up.
 func (t *Tracker) keepsFailing(now time.Time, job *api.ServiceInfo) bool {
-	// A window resets the count of attempts.
-	retriesForever := spec.GetMaxAttempts(job.Spec) == 0 || job.Spec.GetRestart().GetWindowMs() != 0
+	// A window resets the count of attempts. For a scheduled job it does so only below feature level 6, which its failures show.
+	maxRestartCount := uint64(spec.GetMaxAttempts(job.Spec)) * uint64(max(job.DesiredTasks, 1))
+	resetsAttempts := job.Spec.GetRestart().GetWindowMs() != 0 && (job.Spec.GetSchedule() == nil || t.failureCount > maxRestartCount)
+	retriesForever := maxRestartCount == 0 || resetsAttempts
 	return isRetrying(job) && retriesForever && now.Sub(t.failingSince) >= retryPeriod
 }
 

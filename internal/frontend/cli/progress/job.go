@@ -28,6 +28,9 @@ func describeJob(tracker *jobs.Tracker, job *api.ServiceInfo) (observation, erro
 		isJobActive: state == jobs.StateRunning && job.Spec.GetTask().IsContainer(),
 		hasDeadline: job.RolloutState == api.RolloutState_ROLLOUT_STATE_UPDATING,
 	}
+	if current.done && job.DesiredTasks == 0 && job.Spec.GetSchedule() == nil && current.warning == "" {
+		current.warning = fmt.Sprintf("job %s has 0 replicas, so it does not run until `quorate service scale %[1]s=1`", job.Spec.GetName())
+	}
 	if job.RunningTasks > 0 {
 		current.description += fmt.Sprintf(", %d running", job.RunningTasks)
 	}

@@ -1,0 +1,21 @@
+package jobs
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/quorate/quorate/api"
+)
+
+func TestScheduledJobWithARestartWindowGetsAllItsAttempts(t *testing.T) {
+	var tracker Tracker
+	service := &api.ServiceSpec{Job: true, Schedule: &api.JobSchedule{}, Restart: &api.RestartPolicy{WindowMs: 5000}}
+	for index := range 4 {
+		job := &api.ServiceInfo{Spec: service, DesiredTasks: 1, RestartingTasks: 1, LastFailure: fmt.Sprint("task ", index)}
+		state, _ := tracker.UpdateState(time.Unix(int64(60*(index+1)), 0), job)
+		require.Equal(t, index == 3, state == StateFailed, "after failure %d", index+1)
+	}
+}
