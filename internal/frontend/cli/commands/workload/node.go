@@ -134,10 +134,18 @@ func newNodeChangeCommand(a *app.App, verb, summary string, change *api.UpdateWo
 		if err := volumes.moveVolumes(ctx, conn, wait, outcome, names); err != nil {
 			return err
 		}
-		wait.Detach = wait.Detach || change.GetAvailability() != api.Availability_AVAILABILITY_DRAIN
+		if change.GetAvailability() != api.Availability_AVAILABILITY_DRAIN {
+			return conn.PrintOutcome(outcome, names...)
+		}
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
-		return progress.WaitAndPrint(ctx, conn, wait, outcome, names, progress.ObserveDrains(ctx, conn, names))
+		if err := progress.WaitForGoals(ctx, conn, wait, outcome, progress.ObserveEach(conn, names, progress.ObserveDrains(ctx, conn, names))...); err != nil {
+			return err
+		}
+		if err := volumes.checkRemainingVolumes(ctx, conn, outcome, names, wait.Detach); err != nil {
+			return err
+		}
+		return conn.PrintOutcome(outcome, names...)
 	})
 	return command
 }
@@ -188,9 +196,7 @@ func newNodeRemoveCommand(a *app.App) *cobra.Command {
 	}
 	force := command.Flags().BoolP("force", "f", false, "remove a worker that is up and has tasks")
 	command.RunE = a.WithConnection(func(ctx context.Context, conn *app.Connection, names []string) error {
-		return conn.ExecuteAndPrint(ctx, names, func(name string) *api.Operation {
-			return &api.Operation{Kind: &api.Operation_RemoveWorker{RemoveWorker: &api.RemoveWorker{Name: name, Force: *force}}}
-		})
+		return removeWorkers(ctx, conn, names, *force)
 	})
 	return command
 }

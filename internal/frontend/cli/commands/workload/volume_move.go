@@ -94,13 +94,12 @@ func (d *volumeDrain) checkOptions(ctx context.Context, conn *app.Connection) er
 	return nil
 }
 
-// moveVolumes moves the instances off the drained workers, and waits for that. It continues after a rejection, and fails in the end.
+// moveVolumes moves the instances off the drained workers, and waits for that. It continues after a rejection, which checkRemainingVolumes judges.
 func (d *volumeDrain) moveVolumes(ctx context.Context, conn *app.Connection, wait *progress.Options, drain client.Outcome, workers []string) error {
 	if !d.isEnabled {
 		return nil
 	}
 	var observers []progress.Observer
-	rejectedCount := 0
 	for _, worker := range workers {
 		result, err := conn.Read(ctx, &api.Query{Kind: api.QueryKind_QUERY_KIND_VOLUME_INSTANCES, Worker: worker})
 		if err != nil {
@@ -112,7 +111,6 @@ func (d *volumeDrain) moveVolumes(ctx context.Context, conn *app.Connection, wai
 			}
 			_, err := conn.Execute(ctx, &api.Operation{Kind: &api.Operation_MoveVolume{MoveVolume: move}})
 			if _, isRejected := errors.AsType[*client.RejectedError](err); isRejected {
-				rejectedCount++
 				output.PrintLine(conn.Stderr, "Warning: %s stays on worker %s: %s", api.FormatInstanceName(move.Volume, move.Instance), worker, err.Error())
 			} else if err != nil {
 				return err
@@ -121,9 +119,5 @@ func (d *volumeDrain) moveVolumes(ctx context.Context, conn *app.Connection, wai
 			}
 		}
 	}
-	if err := progress.WaitForGoals(ctx, conn, wait, drain, observers...); err != nil || rejectedCount == 0 {
-		return err
-	}
-	err := fmt.Errorf("the drain applied, but the moves of %d instances were rejected; see the warnings, and then repeat the command", rejectedCount)
-	return &app.CommandError{Outcome: drain, Err: &app.ExitError{Code: app.ExitNotConverged, Err: err}}
+	return progress.WaitForGoals(ctx, conn, wait, drain, observers...)
 }
