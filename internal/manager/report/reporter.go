@@ -51,8 +51,7 @@ func (r *Reporter) Run(ctx context.Context) {
 	r.invalidReportLog.Interval = invalidReportLogInterval
 	var sequence uint64
 	var window reportWindow
-	// waitingSince is when the window last had space.
-	var waitingSince time.Time
+	var omission omissionTimer
 	var lastCollectedAt time.Time
 	for {
 		isDue := false
@@ -70,9 +69,8 @@ func (r *Reporter) Run(ctx context.Context) {
 		}
 		committedSequence := committed.State.GetReportSequence(status.Index)
 		proposedSequence := max(committedSequence, r.Inbox.getProposedSequence())
-		if window.recordProposal(proposedSequence); window.hasSpace() {
-			waitingSince = time.Now()
-		} else if !isDue {
+		omission.recordProposal(proposedSequence, time.Now())
+		if window.recordProposal(proposedSequence); !window.hasSpace() && !isDue {
 			// The validation of that block signals this loop.
 			continue
 		}
@@ -80,7 +78,7 @@ func (r *Reporter) Run(ctx context.Context) {
 		sequence = max(sequence+1, committedSequence+1, uint64(max(0, r.Now().UnixMicro())))
 		volumes := r.Witness.CollectVolumeUpdates(witness.Draft{
 			Committed: committed.State, Signer: status.Index, Sequence: sequence, ProposedSequence: proposedSequence,
-			IsSmall:              time.Since(waitingSince) >= smallReportDelay,
+			IsSmall:              omission.hasExpired(time.Now()),
 			ReducedStatusUpdates: validity.MaxReportStatusUpdates - r.Deferral.updateLimit(committed.Checkpoint.Height, time.Now()),
 			MaxExits:             getExitLimit(committed.State.Fleet().CountWorkers(), time.Since(lastCollectedAt)),
 		}, time.Now())
@@ -93,6 +91,7 @@ func (r *Reporter) Run(ctx context.Context) {
 			}
 			r.Witness.AdvanceConditions(committed.State)
 			r.publishReport(status, report, committed.State.ActiveFeatureLevel())
+			omission.recordReport(sequence)
 			timer.Reset(clockReportInterval)
 		}
 		select {

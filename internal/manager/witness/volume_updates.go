@@ -63,13 +63,17 @@ func (w *Witness) RecordVolumeStatus(key certificate.PublicKey, status *workerpb
 	return nil
 }
 
-// copyVolumeUpdate returns update without unknown fields, with which the report would be invalid.
+// copyVolumeUpdate returns update without unknown fields, with which the report would be invalid, and without a marker that belongs to no inventory.
 func copyVolumeUpdate(update *statepb.VolumeUpdate) (*statepb.VolumeUpdate, error) {
 	if size := max(len(update.GetMessage()), len(update.GetMove().GetFailure()), len(update.GetMove().GetProblem())); size > statepb.MaxStatusUpdateMessageBytes {
 		return nil, fmt.Errorf("the update of copy %s has a message of %d bytes, limit %d", api.FormatCopyID(update.CopyId), size, statepb.MaxStatusUpdateMessageBytes)
 	}
 	copied := &statepb.VolumeUpdate{}
-	return copied, proto.UnmarshalOptions{DiscardUnknown: true}.Unmarshal(api.Encode(update), copied)
+	err := proto.UnmarshalOptions{DiscardUnknown: true}.Unmarshal(api.Encode(update), copied)
+	if copied.RestoreId == 0 {
+		copied.Marker = nil
+	}
+	return copied, err
 }
 
 func (w *Witness) enqueueVolumeUpdates(observed *observation) {
@@ -148,6 +152,10 @@ func (c *volumeUpdateCollector) examineWorker(o *observation) (hasFit bool) {
 			continue
 		}
 		if update.WorkerIndex = o.index; !fleet.NeedsVolumeUpdate(update) {
+			continue
+		}
+		if update.Marker != nil && fleet.IsCopyIDReserved(update.CopyId) {
+			// Feature level 5 would apply it.
 			continue
 		}
 		subject := state.GetVolumeUpdateSubject(update)

@@ -313,3 +313,12 @@ func TestOnlyAWorkerWithTheStoreOfARemovedOneConfirmsItsStop(t *testing.T) {
 	f.joinWorker("north-1", f.storeKeys[0])
 	f.expectFenceCount(0)
 }
+
+func TestMarkerOutsideAnInventoryIsNotReported(t *testing.T) {
+	f := newStoreFleet(t, 1)
+	copyID := f.startWriter(api.MountScope_MOUNT_SCOPE_LOCAL).CopyIds[0]
+	f.sendUpdates(0, &statepb.VolumeUpdate{CopyId: copyID, Outcome: statepb.CopyOutcome_COPY_OUTCOME_MISSING, Marker: &statepb.CopyMarker{CopyId: copyID}})
+	reported := f.runReports(0).VolumeUpdates
+	require.Len(t, reported, 1)
+	require.Nil(t, reported[0].Marker)
+}
