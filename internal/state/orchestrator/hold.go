@@ -115,11 +115,16 @@ func (c *rolloutController) findWorkerToHoldOn(s *store.Service, predecessorID u
 		return nil
 	}
 	w := c.store.GetWorkerOf(predecessorID)
-	if !c.acceptsInPlaceOf(c.store.FindTask(predecessorID), r) ||
-		w.Tasks.Len() >= store.MaxWorkerTasks || w.Free.SpecKiB < r.Template.Demand.SpecKiB {
+	if !c.acceptsInPlaceOf(c.store.FindTask(predecessorID), r) || !c.hasRoomBeside(w, r.Template) {
 		return nil
 	}
 	return w
+}
+
+// hasRoomBeside checks what a task of template needs while the one that it replaces is still on w, and acceptsInPlaceOf therefore misses.
+func (c *rolloutController) hasRoomBeside(w *store.Worker, template *store.Template) bool {
+	lacksAddress := w.Tasks.Len() >= store.HostNumberCount && store.NeedsAddress(template.Spec) && !c.store.IsBelowLevel6()
+	return w.Tasks.Len() < store.MaxWorkerTasks && w.Free.SpecKiB >= template.Demand.SpecKiB && !lacksAddress
 }
 
 // holdBesidePredecessor starts the held task of a vacant slot on its predecessor's worker, and reports whether it could.

@@ -49,6 +49,9 @@ func (o *Orchestrator) RestartTask(commandID certificate.Hash, operation *api.Re
 	if target == nil && !o.rollouts.acceptsInPlaceOf(t, r) {
 		return reject("its worker takes no new task, and no other worker can replace it; `quorate node ls` shows whether it is drained or paused")
 	}
+	if target == nil && !o.store.IsBelowLevel6() && !o.rollouts.hasRoomBeside(w, r.Template) {
+		return reject("its worker is at its limit of tasks, addresses or spec bytes, and no other worker can replace it; move or stop another task of that worker first")
+	}
 
 	cause := o.acceptCommand(commandID)
 	cause.Kind = api.CauseKind_CAUSE_KIND_RESTART

@@ -333,6 +333,11 @@ func (a *volumeAdmission) registerVolume(s *store.Service, b *store.Binding, slo
 		return rejectService(s, "volume %s %s; correct the mount at %s, or state 'volume: NAME' in it with a new name",
 			spec.Quote(v.GetName()), difference, spec.Quote(b.Mount.GetTarget()))
 	}
+	if v.IsReported && !selectsSameData(v.Definition, b.MakeDefinition(slot)) {
+		return rejectService(s, "volume %s is known only from a worker's marker, with the source %s, and the mount at %s differs from that in its source, "+
+			"driver, options or 'external'; if the marker is right, correct the mount, "+
+			"and otherwise remove the volume with 'quorate volume rm'", spec.Quote(v.GetName()), spec.Quote(v.Definition.Source), spec.Quote(b.Mount.GetTarget()))
+	}
 	isUser := v.HasUser(s.ID, b.GetUserSlot(slot))
 	if isUser && len(v.Users) == 1 && (!b.IsWriter || v.HasWriter(s.ID)) {
 		// No other service is concerned.
@@ -379,6 +384,11 @@ func (a *volumeAdmission) createVolume(s *store.Service, b *store.Binding, slot 
 	if size := (&api.VolumeDefinition{Options: record.Definition.Options}).SizeVT(); size > store.MaxVolumeOptionBytes {
 		return rejection.New(api.ResultCode_RESULT_CODE_INVALID, "service %q: the driver options of the mount at %s have %d bytes, and the limit is %d",
 			s.GetName(), spec.Quote(b.Mount.GetTarget()), size, store.MaxVolumeOptionBytes)
+	}
+	if err := spec.CheckDefinitionContent(record.Definition); err != nil && !a.store.IsBelowLevel6() {
+		// The cluster would not accept the volume's markers after a restore.
+		return rejection.New(api.ResultCode_RESULT_CODE_INVALID, "service %q: the mount at %s is invalid once its placeholders are expanded: %s",
+			s.GetName(), spec.Quote(b.Mount.GetTarget()), err.Error())
 	}
 	if b.IsWriter {
 		record.WriterServiceIds = []uint64{s.ID}

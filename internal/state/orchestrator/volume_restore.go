@@ -1,6 +1,8 @@
 package orchestrator
 
 import (
+	"bytes"
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"slices"
@@ -284,7 +286,7 @@ func (o objectRules) findMarkedVolume(definition *api.VolumeDefinition, copyID u
 		}
 	}
 	if v == nil && catalog.CountVolumes() < store.MaxVolumes {
-		return o.store.WriteVolume(&statepb.VolumeRecord{Id: catalog.AllocateVolumeID(), Definition: definition})
+		return o.store.WriteVolume(&statepb.VolumeRecord{Id: catalog.AllocateVolumeID(), Definition: definition, IsReported: !o.store.IsBelowLevel6()})
 	}
 	return v
 }
@@ -292,13 +294,16 @@ func (o objectRules) findMarkedVolume(definition *api.VolumeDefinition, copyID u
 // listOtherCopy adds the copy with copyID to instance, which names another one.
 func (o objectRules) listOtherCopy(instance *statepb.InstanceRecord, copyID uint64, isActive bool, workerName string) {
 	next := instance.CloneVT()
-	// An active copy may exceed the limit, up to one for each store, so that no worker can hide that of another.
+	// An active copy may exceed the limit, up to one for each worker, so that no worker can hide that of another.
 	storeID := o.store.Catalog.GetCopy(copyID).StoreId
-	isFirstOfStore := func() bool {
+	isFirstOfWorker := func() bool {
 		o.store.Block.Cost += len(next.OtherCopyIds)
-		return !slices.ContainsFunc(next.OtherCopyIds, func(id uint64) bool { return o.store.Catalog.GetCopy(id).StoreId == storeID })
+		return !slices.ContainsFunc(next.OtherCopyIds, func(id uint64) bool {
+			own, other := o.store.Catalog.GetStore(storeID), o.store.Catalog.GetStore(o.store.Catalog.GetCopy(id).StoreId)
+			return other == own || !o.store.IsBelowLevel6() && bytes.Equal(other.WorkerKey, own.WorkerKey)
+		})
 	}
-	if !store.ListsCopy(next, copyID) && (len(next.OtherCopyIds) < store.MaxInstanceCopies-1 || isActive && isFirstOfStore()) {
+	if !store.ListsCopy(next, copyID) && (len(next.OtherCopyIds) < store.MaxInstanceCopies-1 || isActive && isFirstOfWorker()) {
 		next.OtherCopyIds = append(next.OtherCopyIds, copyID)
 	}
 	// A store that has missed the restore reports once. Any worker can make a new store, which must not be able to stop tasks.
@@ -390,4 +395,11 @@ func (o objectRules) correctOrder(reported *statepb.ReportedMarkerRecord) {
 	if isReady {
 		o.store.OrderMarker(c.Id, false, false)
 	}
+}
+
+// selectsSameData reports whether two definitions make a store create or adopt the same data. A mount must state all of that for a
+// volume from a marker, or else one worker would choose what the others mount.
+func selectsSameData(a, b *api.VolumeDefinition) bool {
+	return a.Source == b.Source && a.External == b.External && cmp.Or(a.Driver, "local") == cmp.Or(b.Driver, "local") &&
+		slices.EqualFunc(a.Options, b.Options, (*api.Label).EqualVT)
 }

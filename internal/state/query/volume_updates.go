@@ -25,3 +25,6 @@ func (q *Reader) RequiresStoreAgent(index uint32) bool {
 	w := q.store.Workers.Get(index)
 	return w != nil && w.StoreStatus != nil && w.Spec.GetArchitecture() != ""
 }
+
+// IsCopyIDReserved is store.Store.IsCopyIDReserved.
+func (q *Reader) IsCopyIDReserved(id uint64) bool { return q.store.IsCopyIDReserved(id) }

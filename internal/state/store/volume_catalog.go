@@ -107,7 +107,7 @@ func (v *VolumeObject) GetName() string {
 
 // CloneRecord returns a record that the caller may change, except for the elements of its lists.
 func (v *VolumeObject) CloneRecord() *statepb.VolumeRecord {
-	return &statepb.VolumeRecord{Id: v.Id, Definition: v.Definition, WriterServiceIds: v.WriterServiceIds, Users: v.Users}
+	return &statepb.VolumeRecord{Id: v.Id, Definition: v.Definition, WriterServiceIds: v.WriterServiceIds, Users: v.Users, IsReported: v.IsReported}
 }
 
 // CountVolumes returns the number of volumes.

@@ -2,18 +2,19 @@ package store
 
 import (
 	"iter"
+	"slices"
 
 	"github.com/quorate/quorate/internal/state/spec"
 	"github.com/quorate/quorate/internal/wire/statepb"
 )
 
-// The limits of the inventory that one store reports after a restore. They bound what a compromised worker can add to the state.
+// The limits of the inventory that one worker reports after a restore. They bound what a compromised worker can add to the state.
 const (
 	// maxUnknownMarkers is the number of markers that a store may report beyond twice its copies in the backup.
 	maxUnknownMarkers = 16_384
 	// maxMarkerBytes is above the size of a marker with MaxCopyInstances numbers and the longest definition.
 	maxMarkerBytes = 64 << 10
-	// maxInventoryBytes bounds the markers of one store together.
+	// maxInventoryBytes bounds the markers of one worker together. Below feature level 6, it applies to each of its stores.
 	maxInventoryBytes = 64 << 20
 	// maxLateInventoryBytes replaces maxInventoryBytes after the restore has finished, when any new worker can report markers.
 	maxLateInventoryBytes = 16 << 20
@@ -57,12 +58,47 @@ func (st *Store) needsInventoryUpdate(w *Worker, update *statepb.VolumeUpdate) b
 		return false
 	}
 	isLate := c.restoreID == 0
-	hasRoom := vs.reportedCount < 2*vs.CopyCount+maxUnknownMarkers && vs.reportedBytes < maxInventoryBytes && (!isLate || vs.reportedBytes < maxLateInventoryBytes)
+	byteCount := max(uint64(vs.reportedBytes), c.getInventoryUsage(w).ByteCount)
+	hasRoom := vs.reportedCount < 2*vs.CopyCount+maxUnknownMarkers && byteCount < maxInventoryBytes && (!isLate || byteCount < maxLateInventoryBytes)
 	if update.Marker == nil {
 		// A marker can vanish after its report. An operator cannot end a late inventory that exceeds the limits.
 		return update.CopyId == 0 && (int(update.MarkerCount) <= vs.reportedCount || isLate && !hasRoom)
 	}
-	return hasRoom && !c.markers.Has(MakeMarkerKey(vs.Id, update.CopyId)) && update.CopyId == update.Marker.CopyId && isValidMarker(update.Marker)
+	return hasRoom && !c.markers.Has(MakeMarkerKey(vs.Id, update.CopyId)) && update.CopyId == update.Marker.CopyId && isValidMarker(update.Marker) &&
+		(st.IsBelowLevel6() || !st.IsCopyIDReserved(update.CopyId))
+}
+
+// IsCopyIDReserved reports whether a move in progress will give id to a new copy. A marker with that ID would take the copy's record.
+func (st *Store) IsCopyIDReserved(id uint64) bool {
+	// The IDs of a move's copies follow that of the move, and precede that of the next move.
+	_, previous, _ := st.Catalog.moves.records.SeekLast(id)
+	return slices.ContainsFunc(previous.GetOrder().GetCopies(), func(moved *statepb.MovedCopy) bool { return moved.Marker.CopyId == id })
+}
+
+// getInventoryUsage returns a new record of what w has reported during the current restore or, if that has finished, since then.
+func (c *volumeCatalog) getInventoryUsage(w *Worker) *statepb.InventoryUsage {
+	usage := &statepb.InventoryUsage{RestoreId: c.getInventoryID(w), IsLate: c.restoreID == 0}
+	if stored := w.InventoryUsage; stored.GetRestoreId() == usage.RestoreId && stored.GetIsLate() == usage.IsLate {
+		usage.ByteCount = stored.GetByteCount()
+	}
+	return usage
+}
+
+// ChargeInventory adds marker to the inventory of the worker with workerIndex. The charge stays when that takes another store.
+func (st *Store) ChargeInventory(workerIndex uint32, marker *statepb.CopyMarker) {
+	w := st.EditWorker(workerIndex)
+	next := w.WorkerStatus
+	next.InventoryUsage = st.Catalog.getInventoryUsage(w)
+	next.InventoryUsage.ByteCount += uint64(measureMarker(marker))
+	st.SetWorkerStatus(w, next)
+}
+
+func measureMarker(marker *statepb.CopyMarker) int {
+	byteCount := marker.SizeVT()
+	for _, marked := range marker.Volumes {
+		byteCount += markedInstanceBytes * len(marked.Numbers)
+	}
+	return byteCount
 }
 
 // DeleteReportedMarkers deletes the markers that the store with storeID has reported.
@@ -96,9 +132,6 @@ func (st *Store) countReportedMarker(reported *statepb.ReportedMarkerRecord, del
 	if reported.GetMarker() != nil && st.Catalog.GetStore(reported.StoreId) != nil {
 		vs := st.editStore(reported.StoreId)
 		vs.reportedCount += delta
-		vs.reportedBytes += delta * reported.Marker.SizeVT()
-		for _, marked := range reported.Marker.Volumes {
-			vs.reportedBytes += delta * markedInstanceBytes * len(marked.Numbers)
-		}
+		vs.reportedBytes += delta * measureMarker(reported.Marker)
 	}
 }

@@ -87,6 +87,8 @@ type WorkerStatus struct {
 	Problem *api.WorkerProblem
 	// StoreStatus is the newest confirmed statement about the store. It is immutable, and may be nil.
 	StoreStatus *api.VolumeStoreStatus
+	// InventoryUsage is immutable, and may be nil.
+	InventoryUsage *statepb.InventoryUsage
 }
 
 // IsDraining reports whether an operator has asked for all tasks to leave the worker.

@@ -871,7 +871,9 @@ type VolumeRecord struct {
 	// The writer set, sorted.
 	WriterServiceIds []uint64 `protobuf:"varint,3,rep,packed,name=writer_service_ids,json=writerServiceIds,proto3" json:"writer_service_ids,omitempty"`
 	// Includes every service of which a revision in use mounts the volume. An entry may outlast that use.
-	Users         []*VolumeUser `protobuf:"bytes,4,rep,name=users,proto3" json:"users,omitempty"`
+	Users []*VolumeUser `protobuf:"bytes,4,rep,name=users,proto3" json:"users,omitempty"`
+	// The definition is from a marker, so only a worker attests it. From feature level 6.
+	IsReported    bool `protobuf:"varint,30,opt,name=is_reported,json=isReported,proto3" json:"is_reported,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -932,6 +934,13 @@ func (x *VolumeRecord) GetUsers() []*VolumeUser {
 		return x.Users
 	}
 	return nil
+}
+
+func (x *VolumeRecord) GetIsReported() bool {
+	if x != nil {
+		return x.IsReported
+	}
+	return false
 }
 
 // VolumeUser is a service that mounts a volume.
@@ -1704,6 +1713,67 @@ func (x *MoveRecord) GetCheckClockMs() int64 {
 	return 0
 }
 
+// InventoryUsage measures the markers that a worker has reported, from all its stores, during one restore or after it.
+type InventoryUsage struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	RestoreId     uint64                 `protobuf:"varint,1,opt,name=restore_id,json=restoreId,proto3" json:"restore_id,omitempty"`
+	IsLate        bool                   `protobuf:"varint,2,opt,name=is_late,json=isLate,proto3" json:"is_late,omitempty"`
+	ByteCount     uint64                 `protobuf:"varint,3,opt,name=byte_count,json=byteCount,proto3" json:"byte_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *InventoryUsage) Reset() {
+	*x = InventoryUsage{}
+	mi := &file_internal_wire_statepb_volume_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *InventoryUsage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*InventoryUsage) ProtoMessage() {}
+
+func (x *InventoryUsage) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_statepb_volume_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use InventoryUsage.ProtoReflect.Descriptor instead.
+func (*InventoryUsage) Descriptor() ([]byte, []int) {
+	return file_internal_wire_statepb_volume_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *InventoryUsage) GetRestoreId() uint64 {
+	if x != nil {
+		return x.RestoreId
+	}
+	return 0
+}
+
+func (x *InventoryUsage) GetIsLate() bool {
+	if x != nil {
+		return x.IsLate
+	}
+	return false
+}
+
+func (x *InventoryUsage) GetByteCount() uint64 {
+	if x != nil {
+		return x.ByteCount
+	}
+	return 0
+}
+
 var File_internal_wire_statepb_volume_proto protoreflect.FileDescriptor
 
 const file_internal_wire_statepb_volume_proto_rawDesc = "" +
@@ -1787,14 +1857,16 @@ const file_internal_wire_statepb_volume_proto_rawDesc = "" +
 	"\x10migration_cursor\x18\r \x01(\fR\x0fmigrationCursor\x12&\n" +
 	"\x0flast_restore_id\x18\x0e \x01(\x04R\rlastRestoreId\x12\x1d\n" +
 	"\n" +
-	"move_count\x18\x14 \x01(\x04R\tmoveCount\"\xb8\x01\n" +
+	"move_count\x18\x14 \x01(\x04R\tmoveCount\"\xd9\x01\n" +
 	"\fVolumeRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12<\n" +
 	"\n" +
 	"definition\x18\x02 \x01(\v2\x1c.quorate.v1.VolumeDefinitionR\n" +
 	"definition\x12,\n" +
 	"\x12writer_service_ids\x18\x03 \x03(\x04R\x10writerServiceIds\x12,\n" +
-	"\x05users\x18\x04 \x03(\v2\x16.quorate.v1.VolumeUserR\x05users\"?\n" +
+	"\x05users\x18\x04 \x03(\v2\x16.quorate.v1.VolumeUserR\x05users\x12\x1f\n" +
+	"\vis_reported\x18\x1e \x01(\bR\n" +
+	"isReported\"?\n" +
 	"\n" +
 	"VolumeUser\x12\x1d\n" +
 	"\n" +
@@ -1868,7 +1940,13 @@ const file_internal_wire_statepb_volume_proto_rawDesc = "" +
 	"\bprogress\x18\x05 \x01(\v2\x16.quorate.v1.MoveUpdateR\bprogress\x12*\n" +
 	"\x11progress_clock_ms\x18\x06 \x01(\x03R\x0fprogressClockMs\x12\x1a\n" +
 	"\bobstacle\x18\a \x01(\tR\bobstacle\x12$\n" +
-	"\x0echeck_clock_ms\x18\b \x01(\x03R\fcheckClockMs*\x8f\x01\n" +
+	"\x0echeck_clock_ms\x18\b \x01(\x03R\fcheckClockMs\"g\n" +
+	"\x0eInventoryUsage\x12\x1d\n" +
+	"\n" +
+	"restore_id\x18\x01 \x01(\x04R\trestoreId\x12\x17\n" +
+	"\ais_late\x18\x02 \x01(\bR\x06isLate\x12\x1d\n" +
+	"\n" +
+	"byte_count\x18\x03 \x01(\x04R\tbyteCount*\x8f\x01\n" +
 	"\vCopyOutcome\x12\x1c\n" +
 	"\x18COPY_OUTCOME_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11COPY_OUTCOME_DONE\x10\x01\x12\x17\n" +
@@ -1889,7 +1967,7 @@ func file_internal_wire_statepb_volume_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_wire_statepb_volume_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_wire_statepb_volume_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_internal_wire_statepb_volume_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_internal_wire_statepb_volume_proto_goTypes = []any{
 	(CopyOutcome)(0),             // 0: quorate.v1.CopyOutcome
 	(*CopyMarker)(nil),           // 1: quorate.v1.CopyMarker
@@ -1910,29 +1988,30 @@ var file_internal_wire_statepb_volume_proto_goTypes = []any{
 	(*ReportedMarkerRecord)(nil), // 16: quorate.v1.ReportedMarkerRecord
 	(*TaskMountRecord)(nil),      // 17: quorate.v1.TaskMountRecord
 	(*MoveRecord)(nil),           // 18: quorate.v1.MoveRecord
-	(*api.VolumeDefinition)(nil), // 19: quorate.v1.VolumeDefinition
-	(api.MovePhase)(0),           // 20: quorate.v1.MovePhase
-	(api.InstanceState)(0),       // 21: quorate.v1.InstanceState
-	(*api.Cause)(nil),            // 22: quorate.v1.Cause
+	(*InventoryUsage)(nil),       // 19: quorate.v1.InventoryUsage
+	(*api.VolumeDefinition)(nil), // 20: quorate.v1.VolumeDefinition
+	(api.MovePhase)(0),           // 21: quorate.v1.MovePhase
+	(api.InstanceState)(0),       // 22: quorate.v1.InstanceState
+	(*api.Cause)(nil),            // 23: quorate.v1.Cause
 }
 var file_internal_wire_statepb_volume_proto_depIdxs = []int32{
 	2,  // 0: quorate.v1.CopyMarker.volumes:type_name -> quorate.v1.MarkedVolume
-	19, // 1: quorate.v1.MarkedVolume.definition:type_name -> quorate.v1.VolumeDefinition
+	20, // 1: quorate.v1.MarkedVolume.definition:type_name -> quorate.v1.VolumeDefinition
 	1,  // 2: quorate.v1.CopyOrder.marker:type_name -> quorate.v1.CopyMarker
 	0,  // 3: quorate.v1.VolumeUpdate.outcome:type_name -> quorate.v1.CopyOutcome
 	1,  // 4: quorate.v1.VolumeUpdate.marker:type_name -> quorate.v1.CopyMarker
 	7,  // 5: quorate.v1.VolumeUpdate.move:type_name -> quorate.v1.MoveUpdate
-	20, // 6: quorate.v1.MoveOrder.phase:type_name -> quorate.v1.MovePhase
+	21, // 6: quorate.v1.MoveOrder.phase:type_name -> quorate.v1.MovePhase
 	6,  // 7: quorate.v1.MoveOrder.copies:type_name -> quorate.v1.MovedCopy
 	1,  // 8: quorate.v1.MovedCopy.marker:type_name -> quorate.v1.CopyMarker
-	19, // 9: quorate.v1.VolumeRecord.definition:type_name -> quorate.v1.VolumeDefinition
+	20, // 9: quorate.v1.VolumeRecord.definition:type_name -> quorate.v1.VolumeDefinition
 	10, // 10: quorate.v1.VolumeRecord.users:type_name -> quorate.v1.VolumeUser
 	12, // 11: quorate.v1.VolumeFenceRecord.writers:type_name -> quorate.v1.FencedWriter
-	21, // 12: quorate.v1.InstanceRecord.state:type_name -> quorate.v1.InstanceState
+	22, // 12: quorate.v1.InstanceRecord.state:type_name -> quorate.v1.InstanceState
 	3,  // 13: quorate.v1.CopyRecord.order:type_name -> quorate.v1.CopyOrder
 	1,  // 14: quorate.v1.ReportedMarkerRecord.marker:type_name -> quorate.v1.CopyMarker
 	5,  // 15: quorate.v1.MoveRecord.order:type_name -> quorate.v1.MoveOrder
-	22, // 16: quorate.v1.MoveRecord.cause:type_name -> quorate.v1.Cause
+	23, // 16: quorate.v1.MoveRecord.cause:type_name -> quorate.v1.Cause
 	7,  // 17: quorate.v1.MoveRecord.progress:type_name -> quorate.v1.MoveUpdate
 	18, // [18:18] is the sub-list for method output_type
 	18, // [18:18] is the sub-list for method input_type
@@ -1952,7 +2031,7 @@ func file_internal_wire_statepb_volume_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_statepb_volume_proto_rawDesc), len(file_internal_wire_statepb_volume_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   18,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,66 @@
+package orchestrator
+
+import (
+	"encoding/binary"
+	"testing"
+
+	"github.com/samber/lo"
+	"github.com/stretchr/testify/require"
+
+	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/internal/wire/statepb"
+)
+
+const faultyWorkerName = "worker-2"
+
+// newOnceRestoredSimulation runs db on worker-0 of a cluster whose restore has finished.
+func newOnceRestoredSimulation(t reporter) *restoreSimulation {
+	s := newRestoreSimulation(t)
+	s.deployAndSettle(makeMountingSpec("db", 1, namedText))
+	s.runBlock((*Orchestrator).PrepareRestore)
+	s.finishRestore()
+	s.settleStores()
+	return s
+}
+
+// reportFalseMarkers gives the faulty worker the store with storeName, from which it reports markers and never ends its inventory.
+func (s *restoreSimulation) reportFalseMarkers(storeName string, markers ...*statepb.CopyMarker) {
+	index := s.getWorkerIndex(faultyWorkerName)
+	s.runBlock(func(o *Orchestrator) { reportStore(o, o.store.Workers.Get(index).Spec, storeName) })
+	assignment, _, _ := newReader(s.fleet).GetAssignment(index)
+	s.applyVolumeUpdates(lo.Map(markers, func(marker *statepb.CopyMarker, _ int) *statepb.VolumeUpdate {
+		return &statepb.VolumeUpdate{
+			WorkerIndex: index, StoreKeyPrefix: binary.BigEndian.Uint64(makeStoreKey(storeName)), RestoreId: assignment.RestoreId,
+			CopyId: marker.CopyId, Marker: marker, Outcome: statepb.CopyOutcome_COPY_OUTCOME_DONE,
+		}
+	})...)
+}
+
+func makeFalseMarker(copyID uint64, definition *api.VolumeDefinition, numbers ...uint32) *statepb.CopyMarker {
+	return &statepb.CopyMarker{CopyId: copyID, Version: 1, IsActive: true, Volumes: []*statepb.MarkedVolume{{Definition: definition, Numbers: numbers}}}
+}
+
+func TestMarkerCannotTakeTheCopyIDOfAMove(t *testing.T) {
+	s := newOnceRestoredSimulation(t)
+	copyID := s.beginMove().Order.Copies[0].Marker.CopyId
+	definition := s.fleet.store.Catalog.FindVolume("data").Definition
+	s.reportFalseMarkers("other", makeFalseMarker(copyID, definition, 1), makeFalseMarker(copyID+1, definition, 1))
+	require.Nil(t, s.fleet.store.Catalog.GetCopy(copyID))
+	require.NotNil(t, s.fleet.store.Catalog.GetCopy(copyID+1), "the copy with an ID that no move has")
+	s.requireReloadable()
+}
+
+func TestWorkerCannotChooseTheSourceOfAMount(t *testing.T) {
+	s := newOnceRestoredSimulation(t)
+	s.reportFalseMarkers("other", makeFalseMarker(7, &api.VolumeDefinition{Name: "uploads", Source: "private", Stack: "shop"}, 9999))
+	s.requireReloadable()
+	s.requireRejection(s.tryDeploy(makeMountingSpec("shop", 1, `source: "uploads"`)), api.ResultCode_RESULT_CODE_CONFLICT, "known only from a worker's marker")
+	require.NoError(t, s.tryDeploy(makeMountingSpec("shop", 1, `source: "private" volume: "uploads"`)), "the remedy")
+}
+
+func TestWorkerCannotChooseTheOptionsOfAnExternalMount(t *testing.T) {
+	s := newOnceRestoredSimulation(t)
+	options := []*api.Label{{Key: "device", Value: "/srv/private"}, {Key: "o", Value: "bind"}}
+	s.reportFalseMarkers("other", makeFalseMarker(7, &api.VolumeDefinition{Name: "uploads", Source: "uploads", Options: options}, 9999))
+	s.requireRejection(s.tryDeploy(makeMountingSpec("shop", 1, `source: "uploads" external: true`)), api.ResultCode_RESULT_CODE_CONFLICT, "uploads")
+}
