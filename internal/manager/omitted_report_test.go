@@ -53,7 +53,7 @@ func TestUnchangedVolumeUpdatesDoNotKeepAManagersReportsOutOfTheBlocks(t *testin
 					Agent: &workerpb.AgentDescription{InstanceId: 1}, Heartbeat: &workerpb.Heartbeat{Number: heartbeatNumber},
 					Volumes: &workerpb.VolumeStatus{
 						Store:           &api.VolumeStoreStatus{Key: new(storeKey.Public())[:]},
-						PossessionProof: certificate.ProvePossession(storeKey, c.Trust.ClusterID(), workerKey.Public()),
+						PossessionProof: storeKey.ProvePossession(c.Trust.ClusterID(), workerKey.Public()),
 						Updates:         updatesByManager[index],
 					},
 				})

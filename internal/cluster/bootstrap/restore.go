@@ -33,12 +33,9 @@ func VerifyBackup(path string, snapshot io.Writer) (*client.BackupInfo, error) {
 	return info, nil
 }
 
-// ReadRestoreSource completes info, the result of VerifyBackup for path. It loads the backup's state, unless the cluster
-// was created at the newest feature level.
+// ReadRestoreSource completes info, the result of VerifyBackup for path. It loads the backup's state, and so fails for a backup from
+// which no manager could start.
 func ReadRestoreSource(path string, info *client.BackupInfo) (*RestoreSource, error) {
-	if genesis := info.Trust.Genesis(); genesis.FeatureLevel >= state.FeatureLevel && len(genesis.RestoredSnapshotDigest) == 0 {
-		return &RestoreSource{BackupInfo: info}, nil
-	}
 	snapshot := bytes.NewBuffer(make([]byte, 0, info.Size))
 	if current, err := VerifyBackup(path, snapshot); err != nil {
 		return nil, err

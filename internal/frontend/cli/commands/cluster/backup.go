@@ -69,7 +69,11 @@ func addWaitTimeoutFlag(command *cobra.Command, subject string) *time.Duration {
 	return command.Flags().Duration("wait-timeout", defaultWaitTimeout, "time limit of "+subject)
 }
 
+// printBackup calls a backup verified only once its state has loaded.
 func printBackup(a *app.App, path string, info *client.BackupInfo) error {
+	if _, err := bootstrap.ReadRestoreSource(path, info); err != nil {
+		return fmt.Errorf("%s is authentic, but this release cannot restore it: %w", path, err)
+	}
 	document := output.Object{
 		"file": path, "cluster_id": info.Trust.ClusterID(), "epoch": info.Checkpoint.Epoch, "height": info.Checkpoint.Height,
 		"created_at_ms": info.CreatedAt.UnixMilli(), "signer_key": info.Signer, "digest": info.Digest, "size_bytes": info.Size,
