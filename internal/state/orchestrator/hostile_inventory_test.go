@@ -2,12 +2,14 @@ package orchestrator
 
 import (
 	"encoding/binary"
+	"fmt"
 	"testing"
 
 	"github.com/samber/lo"
 	"github.com/stretchr/testify/require"
 
 	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/internal/state/store"
 	"github.com/quorate/quorate/internal/wire/statepb"
 )
 
@@ -63,4 +65,20 @@ func TestWorkerCannotChooseTheOptionsOfAnExternalMount(t *testing.T) {
 	options := []*api.Label{{Key: "device", Value: "/srv/private"}, {Key: "o", Value: "bind"}}
 	s.reportFalseMarkers("other", makeFalseMarker(7, &api.VolumeDefinition{Name: "uploads", Source: "uploads", Options: options}, 9999))
 	s.requireRejection(s.tryDeploy(makeMountingSpec("shop", 1, `source: "uploads" external: true`)), api.ResultCode_RESULT_CODE_CONFLICT, "uploads")
+}
+
+func TestInventoryLimitAppliesToAllStoresOfAWorker(t *testing.T) {
+	s := newOnceRestoredSimulation(t)
+	s.checked = false
+	// A marker counts as just over 512 KiB, so 32 of them reach the limit of a late inventory.
+	const markersPerStore, instancesPerMarker, expectedMarkerCount = 12, 2 * store.MaxWorkerTasks, 31
+	numbers := lo.RangeFrom(uint32(1), instancesPerMarker)
+	for storeIndex := range 4 {
+		s.reportFalseMarkers(fmt.Sprint("store-", storeIndex), lo.Times(markersPerStore, func(index int) *statepb.CopyMarker {
+			name := fmt.Sprint("invented-", storeIndex, "-", index)
+			return makeFalseMarker(uint64(1+storeIndex*markersPerStore+index), &api.VolumeDefinition{Name: name, Source: name}, numbers...)
+		})...)
+	}
+	require.InDelta(t, expectedMarkerCount, s.fleet.store.Catalog.CountLostInstances()/instancesPerMarker, 1)
+	require.Equal(t, s.fleet.store.Workers.Get(2).InventoryUsage.ByteCount, lo.Must(reloadFleet(s.fleet)).store.Workers.Get(2).InventoryUsage.ByteCount)
 }

@@ -50,6 +50,9 @@ func (o objectRules) applyInventoryUpdate(update *statepb.VolumeUpdate) {
 	if update.Marker != nil {
 		isMissing := update.Outcome == statepb.CopyOutcome_COPY_OUTCOME_MISSING
 		reported := &statepb.ReportedMarkerRecord{StoreId: vs.Id, CopyId: update.CopyId, Marker: update.Marker, IsMissing: isMissing}
+		if !o.store.IsBelowLevel6() {
+			o.store.ChargeInventory(update.WorkerIndex, update.Marker)
+		}
 		if o.store.WriteReportedMarker(reported); o.isLate() {
 			o.listLateCopy(reported)
 		}

@@ -48,7 +48,7 @@ func MakeWorkerRecord(w *Worker) *statepb.WorkerRecord {
 		ChangeCounter: w.ChangeCounter, ReviewCause: w.ReconcileCause, Relabeled: w.Relabeled, EvictionClockMs: w.EvictionClockMs,
 		LacksLease: w.LacksLease, LacksEngine: w.LacksEngine, HasDuplicateAgent: w.HasDuplicateAgent, AddressCursor: w.AddressCursor,
 		Tunnel: w.Tunnel, Problem: w.Problem, Exclusions: w.Exclusions, ReturnClockMs: w.ReturnClockMs,
-		DownAtMs: w.DownAtMs, VolumeStore: w.StoreStatus, HasIndexMac: w.HasIndexMAC,
+		DownAtMs: w.DownAtMs, VolumeStore: w.StoreStatus, HasIndexMac: w.HasIndexMAC, InventoryUsage: w.InventoryUsage,
 	}
 }
 
@@ -60,6 +60,7 @@ func ParseWorkerRecord(record *statepb.WorkerRecord) WorkerStatus {
 		LacksLease: record.GetLacksLease(), LacksEngine: record.GetLacksEngine(), HasDuplicateAgent: record.GetHasDuplicateAgent(),
 		Tunnel: record.GetTunnel(), Problem: record.GetProblem(), Exclusions: record.GetExclusions(), ReturnClockMs: record.GetReturnClockMs(),
 		DownAtMs: record.GetDownAtMs(), StoreStatus: record.GetVolumeStore(), HasIndexMAC: record.GetHasIndexMac(),
+		InventoryUsage: record.GetInventoryUsage(),
 	}
 }
 
