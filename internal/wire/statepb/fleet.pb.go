@@ -639,9 +639,11 @@ type WorkerRecord struct {
 	// The newest confirmed WorkerCondition.volume_store. From feature level 5.
 	VolumeStore *api.VolumeStoreStatus `protobuf:"bytes,100,opt,name=volume_store,json=volumeStore,proto3" json:"volume_store,omitempty"`
 	// The MAC address of the worker's VXLAN device holds its index instead of the start of its key. From feature level 5.
-	HasIndexMac   bool `protobuf:"varint,62,opt,name=has_index_mac,json=hasIndexMac,proto3" json:"has_index_mac,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	HasIndexMac bool `protobuf:"varint,62,opt,name=has_index_mac,json=hasIndexMac,proto3" json:"has_index_mac,omitempty"`
+	// From feature level 6.
+	InventoryUsage *InventoryUsage `protobuf:"bytes,101,opt,name=inventory_usage,json=inventoryUsage,proto3" json:"inventory_usage,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *WorkerRecord) Reset() {
@@ -819,6 +821,13 @@ func (x *WorkerRecord) GetHasIndexMac() bool {
 		return x.HasIndexMac
 	}
 	return false
+}
+
+func (x *WorkerRecord) GetInventoryUsage() *InventoryUsage {
+	if x != nil {
+		return x.InventoryUsage
+	}
+	return nil
 }
 
 // ExclusionList names the commands after that of WorkerRecord.review_cause whose labels have excluded a service from the worker.
@@ -2887,7 +2896,7 @@ const file_internal_wire_statepb_fleet_proto_rawDesc = "" +
 	"\x06cursor\x18\x01 \x01(\rR\x06cursor\x125\n" +
 	"\x17first_eviction_clock_ms\x18\x02 \x01(\x03R\x14firstEvictionClockMs\x123\n" +
 	"\x16last_eviction_clock_ms\x18\x03 \x01(\x03R\x13lastEvictionClockMs\x12\x16\n" +
-	"\x06worker\x18\x04 \x01(\tR\x06worker\"\x81\a\n" +
+	"\x06worker\x18\x04 \x01(\tR\x06worker\"\xc6\a\n" +
 	"\fWorkerRecord\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12*\n" +
 	"\x04spec\x18\x02 \x01(\v2\x16.quorate.v1.WorkerSpecR\x04spec\x12<\n" +
@@ -2915,7 +2924,8 @@ const file_internal_wire_statepb_fleet_proto_rawDesc = "" +
 	"exclusions\x18K \x01(\v2\x19.quorate.v1.ExclusionListR\n" +
 	"exclusions\x12@\n" +
 	"\fvolume_store\x18d \x01(\v2\x1d.quorate.v1.VolumeStoreStatusR\vvolumeStore\x12\"\n" +
-	"\rhas_index_mac\x18> \x01(\bR\vhasIndexMac\"@\n" +
+	"\rhas_index_mac\x18> \x01(\bR\vhasIndexMac\x12C\n" +
+	"\x0finventory_usage\x18e \x01(\v2\x1a.quorate.v1.InventoryUsageR\x0einventoryUsage\"@\n" +
 	"\rExclusionList\x12/\n" +
 	"\aentries\x18\x01 \x03(\v2\x15.quorate.v1.ExclusionR\aentries\"S\n" +
 	"\tExclusion\x12\x1d\n" +
@@ -3167,12 +3177,13 @@ var file_internal_wire_statepb_fleet_proto_goTypes = []any{
 	(*api.WorkerTunnel)(nil),       // 30: quorate.v1.WorkerTunnel
 	(*api.WorkerProblem)(nil),      // 31: quorate.v1.WorkerProblem
 	(*api.VolumeStoreStatus)(nil),  // 32: quorate.v1.VolumeStoreStatus
-	(*api.RestartPolicy)(nil),      // 33: quorate.v1.RestartPolicy
-	(*TaskMountRecord)(nil),        // 34: quorate.v1.TaskMountRecord
-	(*api.JobStatus)(nil),          // 35: quorate.v1.JobStatus
-	(api.RolloutState)(0),          // 36: quorate.v1.RolloutState
-	(*api.Revision)(nil),           // 37: quorate.v1.Revision
-	(*api.TaskInfo)(nil),           // 38: quorate.v1.TaskInfo
+	(*InventoryUsage)(nil),         // 33: quorate.v1.InventoryUsage
+	(*api.RestartPolicy)(nil),      // 34: quorate.v1.RestartPolicy
+	(*TaskMountRecord)(nil),        // 35: quorate.v1.TaskMountRecord
+	(*api.JobStatus)(nil),          // 36: quorate.v1.JobStatus
+	(api.RolloutState)(0),          // 37: quorate.v1.RolloutState
+	(*api.Revision)(nil),           // 38: quorate.v1.Revision
+	(*api.TaskInfo)(nil),           // 39: quorate.v1.TaskInfo
 }
 var file_internal_wire_statepb_fleet_proto_depIdxs = []int32{
 	4,  // 0: quorate.v1.FleetRecord.peer_scan:type_name -> quorate.v1.PeerScanRecord
@@ -3191,37 +3202,38 @@ var file_internal_wire_statepb_fleet_proto_depIdxs = []int32{
 	31, // 13: quorate.v1.WorkerRecord.problem:type_name -> quorate.v1.WorkerProblem
 	6,  // 14: quorate.v1.WorkerRecord.exclusions:type_name -> quorate.v1.ExclusionList
 	32, // 15: quorate.v1.WorkerRecord.volume_store:type_name -> quorate.v1.VolumeStoreStatus
-	7,  // 16: quorate.v1.ExclusionList.entries:type_name -> quorate.v1.Exclusion
-	29, // 17: quorate.v1.Exclusion.cause:type_name -> quorate.v1.Cause
-	8,  // 18: quorate.v1.TaskRecord.template:type_name -> quorate.v1.TemplateRecord
-	29, // 19: quorate.v1.TaskRecord.cause:type_name -> quorate.v1.Cause
-	33, // 20: quorate.v1.TaskRecord.offline_restart:type_name -> quorate.v1.RestartPolicy
-	34, // 21: quorate.v1.TaskRecord.mounts:type_name -> quorate.v1.TaskMountRecord
-	29, // 22: quorate.v1.SlotRecord.cause:type_name -> quorate.v1.Cause
-	14, // 23: quorate.v1.SlotRecord.restart:type_name -> quorate.v1.RestartRecord
-	11, // 24: quorate.v1.SlotRecord.reservation:type_name -> quorate.v1.ReservationRecord
-	20, // 25: quorate.v1.ServiceRecord.resizes:type_name -> quorate.v1.ResizeRecord
-	21, // 26: quorate.v1.ServiceRecord.rollout:type_name -> quorate.v1.RolloutRecord
-	22, // 27: quorate.v1.ServiceRecord.scan:type_name -> quorate.v1.ScanRecord
-	18, // 28: quorate.v1.ServiceRecord.region_losses:type_name -> quorate.v1.RegionLossList
-	17, // 29: quorate.v1.ServiceRecord.count_change:type_name -> quorate.v1.CountChangeRecord
-	16, // 30: quorate.v1.ServiceRecord.job:type_name -> quorate.v1.JobRecord
-	35, // 31: quorate.v1.JobRecord.status:type_name -> quorate.v1.JobStatus
-	29, // 32: quorate.v1.JobRecord.cause:type_name -> quorate.v1.Cause
-	19, // 33: quorate.v1.RegionLossList.entries:type_name -> quorate.v1.RegionLoss
-	29, // 34: quorate.v1.ResizeRecord.cause:type_name -> quorate.v1.Cause
-	36, // 35: quorate.v1.RolloutRecord.state:type_name -> quorate.v1.RolloutState
-	29, // 36: quorate.v1.RolloutRecord.cause:type_name -> quorate.v1.Cause
-	29, // 37: quorate.v1.ScanRecord.cause:type_name -> quorate.v1.Cause
-	37, // 38: quorate.v1.ServiceHistoryRecord.revisions:type_name -> quorate.v1.Revision
-	37, // 39: quorate.v1.ServiceHistoryRecord.fallback:type_name -> quorate.v1.Revision
-	38, // 40: quorate.v1.ServiceHistoryRecord.exits:type_name -> quorate.v1.TaskInfo
-	37, // 41: quorate.v1.ServiceHistoryRecord.retained:type_name -> quorate.v1.Revision
-	42, // [42:42] is the sub-list for method output_type
-	42, // [42:42] is the sub-list for method input_type
-	42, // [42:42] is the sub-list for extension type_name
-	42, // [42:42] is the sub-list for extension extendee
-	0,  // [0:42] is the sub-list for field type_name
+	33, // 16: quorate.v1.WorkerRecord.inventory_usage:type_name -> quorate.v1.InventoryUsage
+	7,  // 17: quorate.v1.ExclusionList.entries:type_name -> quorate.v1.Exclusion
+	29, // 18: quorate.v1.Exclusion.cause:type_name -> quorate.v1.Cause
+	8,  // 19: quorate.v1.TaskRecord.template:type_name -> quorate.v1.TemplateRecord
+	29, // 20: quorate.v1.TaskRecord.cause:type_name -> quorate.v1.Cause
+	34, // 21: quorate.v1.TaskRecord.offline_restart:type_name -> quorate.v1.RestartPolicy
+	35, // 22: quorate.v1.TaskRecord.mounts:type_name -> quorate.v1.TaskMountRecord
+	29, // 23: quorate.v1.SlotRecord.cause:type_name -> quorate.v1.Cause
+	14, // 24: quorate.v1.SlotRecord.restart:type_name -> quorate.v1.RestartRecord
+	11, // 25: quorate.v1.SlotRecord.reservation:type_name -> quorate.v1.ReservationRecord
+	20, // 26: quorate.v1.ServiceRecord.resizes:type_name -> quorate.v1.ResizeRecord
+	21, // 27: quorate.v1.ServiceRecord.rollout:type_name -> quorate.v1.RolloutRecord
+	22, // 28: quorate.v1.ServiceRecord.scan:type_name -> quorate.v1.ScanRecord
+	18, // 29: quorate.v1.ServiceRecord.region_losses:type_name -> quorate.v1.RegionLossList
+	17, // 30: quorate.v1.ServiceRecord.count_change:type_name -> quorate.v1.CountChangeRecord
+	16, // 31: quorate.v1.ServiceRecord.job:type_name -> quorate.v1.JobRecord
+	36, // 32: quorate.v1.JobRecord.status:type_name -> quorate.v1.JobStatus
+	29, // 33: quorate.v1.JobRecord.cause:type_name -> quorate.v1.Cause
+	19, // 34: quorate.v1.RegionLossList.entries:type_name -> quorate.v1.RegionLoss
+	29, // 35: quorate.v1.ResizeRecord.cause:type_name -> quorate.v1.Cause
+	37, // 36: quorate.v1.RolloutRecord.state:type_name -> quorate.v1.RolloutState
+	29, // 37: quorate.v1.RolloutRecord.cause:type_name -> quorate.v1.Cause
+	29, // 38: quorate.v1.ScanRecord.cause:type_name -> quorate.v1.Cause
+	38, // 39: quorate.v1.ServiceHistoryRecord.revisions:type_name -> quorate.v1.Revision
+	38, // 40: quorate.v1.ServiceHistoryRecord.fallback:type_name -> quorate.v1.Revision
+	39, // 41: quorate.v1.ServiceHistoryRecord.exits:type_name -> quorate.v1.TaskInfo
+	38, // 42: quorate.v1.ServiceHistoryRecord.retained:type_name -> quorate.v1.Revision
+	43, // [43:43] is the sub-list for method output_type
+	43, // [43:43] is the sub-list for method input_type
+	43, // [43:43] is the sub-list for extension type_name
+	43, // [43:43] is the sub-list for extension extendee
+	0,  // [0:43] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_statepb_fleet_proto_init() }

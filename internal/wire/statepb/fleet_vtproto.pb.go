@@ -186,6 +186,7 @@ func (m *WorkerRecord) CloneVT() *WorkerRecord {
 	r.Exclusions = m.Exclusions.CloneVT()
 	r.VolumeStore = m.VolumeStore.CloneVT()
 	r.HasIndexMac = m.HasIndexMac
+	r.InventoryUsage = m.InventoryUsage.CloneVT()
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1049,6 +1050,9 @@ func (this *WorkerRecord) EqualVT(that *WorkerRecord) bool {
 		return false
 	}
 	if !this.VolumeStore.EqualVT(that.VolumeStore) {
+		return false
+	}
+	if !this.InventoryUsage.EqualVT(that.InventoryUsage) {
 		return false
 	}
 	if this.ReturnClockMs != that.ReturnClockMs {
@@ -2485,6 +2489,18 @@ func (m *WorkerRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0xa
 		i--
 		dAtA[i] = 0xd0
+	}
+	if m.InventoryUsage != nil {
+		size, err := m.InventoryUsage.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xaa
 	}
 	if m.VolumeStore != nil {
 		size, err := m.VolumeStore.MarshalToSizedBufferVT(dAtA[:i])
@@ -4809,6 +4825,10 @@ func (m *WorkerRecord) SizeVT() (n int) {
 	}
 	if m.VolumeStore != nil {
 		l = m.VolumeStore.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.InventoryUsage != nil {
+		l = m.InventoryUsage.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.ReturnClockMs != 0 {
@@ -7412,6 +7432,42 @@ func (m *WorkerRecord) UnmarshalVT(dAtA []byte) error {
 				m.VolumeStore = &api.VolumeStoreStatus{}
 			}
 			if err := m.VolumeStore.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 101:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field InventoryUsage", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.InventoryUsage == nil {
+				m.InventoryUsage = &InventoryUsage{}
+			}
+			if err := m.InventoryUsage.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
