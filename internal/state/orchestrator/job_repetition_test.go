@@ -192,3 +192,18 @@ func TestRunningContainerOfAServerDoesNotBecomeAJob(t *testing.T) {
 		return isRejected
 	})
 }
+
+func TestGlobalJobWhoseVolumeIsLostInARestoreDoesNotRunAgain(t *testing.T) {
+	requireJobBehavior(t, 1, 0, func(t reporter) int {
+		s, job := newRestoreSimulation(t), constrainToWorker("worker-0", makeMountingSpec("web", 0, namedText))
+		job.Job, job.Global, job.Replicas, job.Restart = true, true, nil, &api.RestartPolicy{Condition: never}
+		s.deployAndSettle(job)
+		copyID := s.getCopyOfSlot("web", 1)
+		s.runBlock((*Orchestrator).PrepareRestore)
+		s.reportStores()
+		s.finishRestore("worker-0")
+		s.settleStores()
+		s.applyVolumeUpdates(s.makeInventory("worker-0")...)
+		return s.countStartsOf(func() { s.requireNoError(s.trySelectVolume("data", 0, copyID)) })
+	})
+}

@@ -91,7 +91,7 @@ func (o *Orchestrator) applyExit(t *store.Task, statusUpdate *statepb.TaskStatus
 		next.Restart, next.Phase = &store.RestartState{WindowClockMs: o.store.ClockMs, DueClockMs: o.store.ClockMs}, store.PhaseDelayed
 	}
 	// A job that never had a process, as after a failed pull, can be retried without repeating any work.
-	isLastRun := o.store.RunsJobAtMostOnce(s) && (t.Started || mayHaveRun(statusUpdate)) || o.store.IsRestoredJobTask(t)
+	isLastRun := !o.store.CanRunAgain(t, t.Started || mayHaveRun(statusUpdate))
 	if isLastRun {
 		next.Restart.ExitRollout = 0
 	}

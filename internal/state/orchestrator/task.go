@@ -258,7 +258,7 @@ func (c *taskController) awaitLastTask(s *store.Service, number uint32, next sto
 
 // stopTaskImmediately stops an assigned task at once, without waiting for a replacement.
 func (c *taskController) stopTaskImmediately(t *store.Task, cause *api.Cause, reason api.EndReason) {
-	if c.mayFinishJob(t) && !t.Template.Global {
+	if c.mayFinishJob(t) && (!t.Template.Global || !c.store.IsBelowLevel6()) {
 		c.interruptJob(t, cause, reason)
 		return
 	}
