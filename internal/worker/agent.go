@@ -196,10 +196,8 @@ func New(config Config) (*Agent, error) {
 	if agent.description, err = describeAgent(&config); err != nil {
 		return nil, fmt.Errorf("identify this agent: %w", err)
 	}
-	if config.Metrics != nil {
-		if err := errors.Join(config.Metrics.Register(newCollector(agent)), config.Metrics.Register(usageCollector{config.Driver, agent.config.Logger})); err != nil {
-			return nil, fmt.Errorf("register the worker's metrics: %w", err)
-		}
+	if err := registerMetrics(config.Metrics, func() *Agent { return agent }); err != nil {
+		return nil, err
 	}
 	return agent, nil
 }

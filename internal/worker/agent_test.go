@@ -24,7 +24,7 @@ import (
 // getMetric returns the sum of the samples of quorate_worker_<name>.
 func (c *fakeCluster) getMetric(name string) (sum int) {
 	registry := prometheus.NewPedanticRegistry()
-	registry.MustRegister(newCollector(c.agent))
+	registry.MustRegister(newCollector(func() *Agent { return c.agent }))
 	for _, family := range lo.Must(registry.Gather()) {
 		if family.GetName() == "quorate_worker_"+name {
 			for _, metric := range family.Metric {

@@ -1,6 +1,8 @@
 package worker
 
 import (
+	"errors"
+	"fmt"
 	"strconv"
 	"time"
 
@@ -16,9 +18,22 @@ type counters struct {
 	invalidUpdates                        [certificate.ManagerCount]uint64
 }
 
-func newCollector(agent *Agent) prometheus.Collector {
+// registerMetrics registers the metrics of the agent that getAgent returns at each scrape. They cannot be unregistered, because a registry
+// identifies a collector by its metrics, and some exist only at times.
+func registerMetrics(registerer prometheus.Registerer, getAgent func() *Agent) error {
+	if registerer == nil {
+		return nil
+	}
+	config := &getAgent().config
+	if err := errors.Join(registerer.Register(newCollector(getAgent)), registerer.Register(usageCollector{config.Driver, config.Logger})); err != nil {
+		return fmt.Errorf("register the worker's metrics: %w", err)
+	}
+	return nil
+}
+
+func newCollector(getAgent func() *Agent) prometheus.Collector {
 	return prometheus.CollectorFunc(func(output chan<- prometheus.Metric) {
-		for _, metric := range agent.listMetrics() {
+		for _, metric := range getAgent().listMetrics() {
 			output <- metric
 		}
 	})

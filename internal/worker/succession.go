@@ -28,12 +28,18 @@ type Service struct {
 
 // NewService returns a service that has not connected yet.
 func NewService(config Config) (*Service, error) {
+	// The metrics outlast each agent.
+	registerer := config.Metrics
+	config.Metrics = nil
 	agent, err := New(config)
 	if err != nil {
 		return nil, err
 	}
 	service := &Service{}
 	service.agent.Store(agent)
+	if err := registerMetrics(registerer, service.agent.Load); err != nil {
+		return nil, err
+	}
 	return service, nil
 }
 
@@ -51,10 +57,7 @@ func (s *Service) Run(ctx context.Context) error {
 		config := agent.config
 		config.Logger.Warn("moving to the restored cluster", "cluster", successor.ClusterID())
 		config.ReplacesStore = config.ReplacesStore && !agent.store.wasOpened
-		if config.Trust = successor; config.Metrics != nil {
-			config.Metrics.Unregister(newCollector(agent))
-			config.Metrics.Unregister(usageCollector{})
-		}
+		config.Trust = successor
 		if err := SaveSuccessor(config.DataDirectory, agent.config.Trust, successor); err != nil {
 			return err
 		}
