@@ -43,13 +43,19 @@ func (t *Trust) CountSuccessionSignatures(succession *api.Succession) (successor
 			count++
 		}
 	}
-	if slices.ContainsFunc(t.genesis.Administrators, func(administrator *api.Administrator) bool {
-		key, err := ParsePublicKey(administrator.Key)
-		return err == nil && key.Verify(Scope{Domain: DomainSuccession, ClusterID: t.ClusterID()}, successorID[:], succession.AdministratorSignature)
-	}) {
+	if t.FindSuccessionAdministrator(succession) >= 0 {
 		count++
 	}
 	return successor, count, nil
+}
+
+// FindSuccessionAdministrator returns the index of the administrator of t's genesis who has signed succession, or -1.
+func (t *Trust) FindSuccessionAdministrator(succession *api.Succession) int {
+	successorID := HashGenesis(succession.GetSuccessorGenesis())
+	return slices.IndexFunc(t.genesis.Administrators, func(administrator *api.Administrator) bool {
+		key, err := ParsePublicKey(administrator.Key)
+		return err == nil && key.Verify(Scope{Domain: DomainSuccession, ClusterID: t.ClusterID()}, successorID[:], succession.GetAdministratorSignature())
+	})
 }
 
 // VerifySuccession returns the restored cluster that succession names if three managers, or two and an administrator,

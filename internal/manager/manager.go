@@ -268,6 +268,7 @@ func (m *Manager) serveStream(ctx context.Context, channel transport.Channel, st
 func (m *Manager) runMaintenanceLoop(ctx context.Context) {
 	var clusterTimeMs int64
 	var advancedAt, nextScanAt time.Time
+	var revokedAdministrators *[]uint32
 	ticker := time.NewTicker(api.ReadinessInterval)
 	defer ticker.Stop()
 	for {
@@ -282,6 +283,7 @@ func (m *Manager) runMaintenanceLoop(ctx context.Context) {
 			m.states.Prune(now)
 			m.queries.Prune(now)
 			m.eraseCancelledKeys()
+			revokedAdministrators = m.saveRevokedAdministrators(revokedAdministrators)
 			if committed, status := m.states.GetLatest(), m.replica.GetStatus(); committed != nil && status.Ready {
 				m.forwardLargeCommands(now)
 				if timeMs := committed.State.TimeMs(); timeMs != clusterTimeMs {

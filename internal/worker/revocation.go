@@ -65,17 +65,13 @@ func (r *revocations) saveMarkers(directory string, trust *certificate.Trust) (e
 
 // verifySuccession is trust.VerifySuccession. It first deletes the signature of a revoked administrator from succession.
 func (r *revocations) verifySuccession(directory string, trust *certificate.Trust, succession *api.Succession) (*certificate.Trust, error) {
-	scope := certificate.Scope{Domain: certificate.DomainSuccession, ClusterID: trust.ClusterID()}
-	successorID := certificate.HashGenesis(succession.SuccessorGenesis)
 	var revocationErr error
-	for index, administrator := range trust.Genesis().Administrators {
+	if index := trust.FindSuccessionAdministrator(succession); index >= 0 {
 		_, statError := os.Stat(getRevocationPath(directory, trust, index))
-		if isRevoked, _ := r.judgeClaims(index); !isRevoked && errors.Is(statError, fs.ErrNotExist) {
-			continue
-		}
-		if key, err := certificate.ParsePublicKey(administrator.Key); err == nil && key.Verify(scope, successorID[:], succession.AdministratorSignature) {
+		if isRevoked, _ := r.judgeClaims(index); isRevoked || !errors.Is(statError, fs.ErrNotExist) {
 			succession.AdministratorSignature = nil
-			revocationErr = fmt.Errorf("its signer %q is no longer an administrator; have a third manager endorse it, or use --trust", administrator.Name)
+			revocationErr = fmt.Errorf("its signer %q is no longer an administrator; have a third manager endorse it, or use --trust",
+				trust.Genesis().Administrators[index].Name)
 		}
 	}
 	successor, err := trust.VerifySuccession(succession)

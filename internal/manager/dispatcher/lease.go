@@ -19,7 +19,7 @@ func (d *Dispatcher) confirmLease(worker *workerStream, heartbeat *workerpb.Hear
 		ClockMs:       d.config.Now().UnixMilli(),
 		FeatureLevel:  committed.ActiveFeatureLevel(),
 
-		RevokedAdministrators: d.listRevokedAdministrators(),
+		RevokedAdministrators: d.ListRevokedAdministrators(),
 		RevokedLogReaders:     d.logReaders.listRevoked(committed),
 	}
 }

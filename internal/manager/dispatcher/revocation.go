@@ -67,7 +67,7 @@ func (d *Dispatcher) PushRevocations() {
 	revoked := slices.DeleteFunc(slices.Collect(maps.Values(grants)), func(grant *api.LogGrant) bool { return !isGrantRevoked(committed.State, grant) })
 	slices.SortFunc(revoked, func(left, right *api.LogGrant) int { return slices.Compare(left.OperatorKey, right.OperatorKey) })
 	d.logReaders.revoked.Store(&revoked)
-	notice := &workerpb.HeartbeatReply{RevokedAdministrators: d.listRevokedAdministrators(), RevokedLogReaders: d.logReaders.listRevoked(committed.State)}
+	notice := &workerpb.HeartbeatReply{RevokedAdministrators: d.ListRevokedAdministrators(), RevokedLogReaders: d.logReaders.listRevoked(committed.State)}
 	if (notice.SizeVT() > 0 || d.HasRevokedLogReaders()) && !notice.EqualVT(d.revocationNotice) {
 		for _, worker := range d.workers.list() {
 			worker.stream.Send(&workerpb.WorkerResponse{Heartbeat: notice})
@@ -76,7 +76,8 @@ func (d *Dispatcher) PushRevocations() {
 	d.revocationNotice = notice
 }
 
-func (d *Dispatcher) listRevokedAdministrators() (indexes []uint32) {
+// ListRevokedAdministrators returns the indexes of the administrators of the genesis that have no rights in the committed state, which must exist.
+func (d *Dispatcher) ListRevokedAdministrators() (indexes []uint32) {
 	committed := d.config.States.GetLatest().State
 	for index, administrator := range d.config.GetStatus().Trust.Genesis().Administrators {
 		if operator, _ := committed.FindOperator(certificate.PublicKey(administrator.Key)); operator.GetRole() != api.Role_ROLE_ADMIN {

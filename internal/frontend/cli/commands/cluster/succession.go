@@ -30,10 +30,15 @@ func newManagerEndorseCommand(a *app.App) *cobra.Command {
 		if err != nil {
 			return err
 		}
-		count, err := bootstrap.EndorseSuccession(arguments[0], successorID, keys)
+		endorsement, err := bootstrap.EndorseSuccession(arguments[0], successorID, keys)
 		if err != nil {
 			return err
 		}
+		if endorsement.RevokedSigner != "" {
+			output.PrintLine(a.Stderr, "Warning: the signature of %q does not count, because that administrator has been removed or suspended, or has expired. "+
+				"Three old managers must endorse the succession. With fewer, restart each worker with --trust.", endorsement.RevokedSigner)
+		}
+		count := endorsement.SignatureCount
 		message := "The succession is complete. Keep this manager running until the workers have moved."
 		if count < certificate.Quorum {
 			message = fmt.Sprintf("%s has %d of %d signatures. Copy it to another old manager, and endorse it there.", arguments[0], count, certificate.Quorum)
