@@ -543,7 +543,9 @@ type VolumeMoveInfo struct {
 	TotalBytes     uint64 `protobuf:"varint,4,opt,name=total_bytes,json=totalBytes,proto3" json:"total_bytes,omitempty"`
 	BandwidthLimit uint64 `protobuf:"varint,5,opt,name=bandwidth_limit,json=bandwidthLimit,proto3" json:"bandwidth_limit,omitempty"`
 	// What the move waits for, if that may need an operator.
-	Message       string `protobuf:"bytes,6,opt,name=message,proto3" json:"message,omitempty"`
+	Message string `protobuf:"bytes,6,opt,name=message,proto3" json:"message,omitempty"`
+	// The move waits for a running job, for at most its drain timeout. From feature level 6.
+	AwaitsJob     bool `protobuf:"varint,7,opt,name=awaits_job,json=awaitsJob,proto3" json:"awaits_job,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -618,6 +620,13 @@ func (x *VolumeMoveInfo) GetMessage() string {
 		return x.Message
 	}
 	return ""
+}
+
+func (x *VolumeMoveInfo) GetAwaitsJob() bool {
+	if x != nil {
+		return x.AwaitsJob
+	}
+	return false
 }
 
 // FinishRestore ends the period after a restore in which no task with volumes starts and no volume changes. It needs the
@@ -1302,7 +1311,7 @@ const file_api_volume_proto_rawDesc = "" +
 	"\x06cancel\x18\x05 \x01(\bR\x06cancel\x12'\n" +
 	"\x0fbandwidth_limit\x18\x06 \x01(\x04R\x0ebandwidthLimit\x12\x1f\n" +
 	"\vfrom_worker\x18\a \x01(\tR\n" +
-	"fromWorker\"\xe9\x01\n" +
+	"fromWorker\"\x88\x02\n" +
 	"\x0eVolumeMoveInfo\x12#\n" +
 	"\rtarget_worker\x18\x01 \x01(\tR\ftargetWorker\x12+\n" +
 	"\x05phase\x18\x02 \x01(\x0e2\x15.quorate.v1.MovePhaseR\x05phase\x12!\n" +
@@ -1310,7 +1319,9 @@ const file_api_volume_proto_rawDesc = "" +
 	"\vtotal_bytes\x18\x04 \x01(\x04R\n" +
 	"totalBytes\x12'\n" +
 	"\x0fbandwidth_limit\x18\x05 \x01(\x04R\x0ebandwidthLimit\x12\x18\n" +
-	"\amessage\x18\x06 \x01(\tR\amessage\"l\n" +
+	"\amessage\x18\x06 \x01(\tR\amessage\x12\x1d\n" +
+	"\n" +
+	"awaits_job\x18\a \x01(\bR\tawaitsJob\"l\n" +
 	"\rFinishRestore\x12'\n" +
 	"\x0fwithout_workers\x18\x01 \x03(\tR\x0ewithoutWorkers\x122\n" +
 	"\x15without_newer_workers\x18\x02 \x03(\tR\x13withoutNewerWorkers\"\xd6\x01\n" +

@@ -124,6 +124,7 @@ func (m *VolumeMoveInfo) CloneVT() *VolumeMoveInfo {
 	r.TotalBytes = m.TotalBytes
 	r.BandwidthLimit = m.BandwidthLimit
 	r.Message = m.Message
+	r.AwaitsJob = m.AwaitsJob
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -532,6 +533,9 @@ func (this *VolumeMoveInfo) EqualVT(that *VolumeMoveInfo) bool {
 		return false
 	}
 	if this.Message != that.Message {
+		return false
+	}
+	if this.AwaitsJob != that.AwaitsJob {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1207,6 +1211,16 @@ func (m *VolumeMoveInfo) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.AwaitsJob {
+		i--
+		if m.AwaitsJob {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x38
 	}
 	if len(m.Message) > 0 {
 		i -= len(m.Message)
@@ -1977,6 +1991,9 @@ func (m *VolumeMoveInfo) SizeVT() (n int) {
 	l = len(m.Message)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.AwaitsJob {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3184,6 +3201,26 @@ func (m *VolumeMoveInfo) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Message = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AwaitsJob", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AwaitsJob = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

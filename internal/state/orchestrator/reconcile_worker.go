@@ -67,6 +67,7 @@ func (c *workerController) reconcileWorker(w *store.Worker, cause *api.Cause) {
 			if c.store.IsEvictedOrBypassed(w) {
 				c.tasks.releaseAwaitingSlot(t)
 			}
+		case t.IsStandby():
 		case c.tasks.mayFinishJob(t):
 			c.tasks.reconcileJob(w, t, cause)
 		case c.store.IsBypassed(w) && !t.Started:

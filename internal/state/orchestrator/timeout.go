@@ -47,7 +47,7 @@ func (c *workerController) checkTimeoutsOf(w *store.Worker) {
 	}
 	var waitingIDs []uint64
 	for t := range w.Tasks.All() {
-		if t.IsStopping() || !t.IsReady() {
+		if t.IsStopping() || !t.IsReady() && !t.IsStandby() {
 			waitingIDs = append(waitingIDs, t.ID)
 		}
 	}

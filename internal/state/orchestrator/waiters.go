@@ -39,7 +39,7 @@ func (c currentWorkerRules) wakeHolds(w *store.Worker) {
 	}
 	for t := range w.Tasks.All() {
 		s := c.store.FindService(t.Template.ServiceID)
-		if !s.Blocked || t.IsStopping() {
+		if !s.Blocked || t.IsStopping() || t.IsStandby() {
 			continue
 		}
 		if sl := s.GetSlot(t.Slot); sl.Phase == store.PhaseVacant && c.replicas.rollouts.findWorkerToHoldOn(s, t.ID, s.GetSlotRevision(sl)) != nil {

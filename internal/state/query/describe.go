@@ -123,7 +123,7 @@ func (q *Reader) explainWorker(w *store.Worker, scope spec.Scope) string {
 	// The tasks that are being moved hold the disruption budget, so they explain more than those that wait for it.
 	var example *store.Task
 	for t := range w.Tasks.All() {
-		if q.scheduler.IsPinnedTask(t) {
+		if q.scheduler.IsPinnedTask(t) || t.IsStandby() {
 			continue
 		}
 		if s := q.store.FindService(t.Template.ServiceID); !t.IsStopping() && !s.Removed && scope.Covers(s.GetName()) {

@@ -24,10 +24,14 @@ func (q *Reader) GetTaskProgress(taskID uint64) (progress TaskProgress, found bo
 		return TaskProgress{}, false
 	}
 	isHeld := t.Held && !t.IsStopping()
+	if t.IsStandby() {
+		isHeld = isHeld && t.Standby == store.StandbyPreparing
+	} else {
+		isHeld = isHeld && q.store.FindService(t.Template.ServiceID).GetSlot(t.Slot).AwaitedTaskID == 0
+	}
 	return TaskProgress{
 		WorkerIndex: store.GetWorkerIndex(taskID), IgnoresStart: t.Held && !q.store.IsBelowLevel3(),
-		Held:    isHeld && q.store.FindService(t.Template.ServiceID).GetSlot(t.Slot).AwaitedTaskID == 0,
-		Started: t.Started, Healthy: t.Healthy, Failing: t.Failing, Stopping: t.IsStopping(),
+		Held: isHeld, Started: t.Started, Healthy: t.Healthy, Failing: t.Failing, Stopping: t.IsStopping(),
 	}, true
 }
 

@@ -60,7 +60,7 @@ func (sc *Scheduler) SelectSlotOnWorker(s *store.Service, w *store.Worker, exclu
 	w.PrefetchTasks()
 	var best uint64
 	for t := range w.Tasks.All() {
-		if t.BelongsTo(s.ID) && !t.IsStopping() && t.Slot != excludedNumber {
+		if t.BelongsTo(s.ID) && !t.IsStopping() && !t.IsStandby() && t.Slot != excludedNumber {
 			preference := 2*store.CountIf(!t.IsReady()) + store.CountIf(!t.Template.RunsLike(s.Config.Template))
 			best = max(best, uint64(preference)<<store.SlotNumberBits|uint64(t.Slot))
 		}

@@ -209,7 +209,7 @@ func (l *loader) loadTask(w *store.Worker, decoded *decodedTask) (err error) {
 	if s == nil {
 		return errors.New("its service is missing")
 	}
-	if sl := s.GetSlot(t.Slot); !t.IsStopping() && (sl == nil || sl.TaskID != t.ID && sl.PredecessorID != t.ID) {
+	if sl := s.GetSlot(t.Slot); !t.IsStopping() && !t.IsStandby() && (sl == nil || sl.TaskID != t.ID && sl.PredecessorID != t.ID) {
 		return errors.New("it is assigned, but no slot holds it")
 	}
 	l.store.WriteTask(nil, t)

@@ -9,6 +9,8 @@ type TaskTally struct {
 	Failing int32
 	// Stopping includes LostStopping, and so does lost.
 	Stopping, Lost, LostStopping int32
+	// standby counts the standby tasks, stopping or not. No other field does.
+	standby int32
 }
 
 // tallyTask returns the contribution of t, which may be nil.
@@ -16,6 +18,8 @@ func tallyTask(t *Task) TaskTally {
 	switch {
 	case t == nil:
 		return TaskTally{}
+	case t.IsStandby():
+		return TaskTally{standby: 1}
 	case t.IsStopping() && t.Lost:
 		return TaskTally{Stopping: 1, Lost: 1, LostStopping: 1}
 	case t.IsStopping():
@@ -41,6 +45,7 @@ func (sum *TaskTally) replace(previous, next TaskTally) {
 	sum.Stopping += next.Stopping - previous.Stopping
 	sum.Lost += next.Lost - previous.Lost
 	sum.LostStopping += next.LostStopping - previous.LostStopping
+	sum.standby += next.standby - previous.standby
 }
 
 // serviceTally counts the replicas and the states of services.

@@ -74,7 +74,7 @@ func FillTaskRecord(record *statepb.TaskRecord, t *Task) {
 		UpdatedAtMs: t.UpdatedAtMs, RunningClockMs: t.RunningClockMs, Cause: t.Cause, Address: t.Address, Held: t.Held,
 		DataDiscarded: t.DataDiscarded, UpdatedClockMs: t.UpdatedClockMs, DrainDeadlineClockMs: t.DrainDeadlineClockMs,
 		RequiredVolumeMask: t.RequiredVolumeMask, AdoptedVolumeMask: t.AdoptedVolumeMask,
-		Mounts: t.Volumes.ListMounts(), ChecksImageVolumes: t.ChecksImageVolumes,
+		Mounts: t.Volumes.ListMounts(), ChecksImageVolumes: t.ChecksImageVolumes, Standby: uint32(t.Standby),
 	}
 }
 
@@ -89,7 +89,7 @@ func ParseTaskRecord(record *statepb.TaskRecord) Task {
 		Held:          record.GetHeld(),
 		DataDiscarded: record.GetDataDiscarded(), UpdatedClockMs: record.GetUpdatedClockMs(), DrainDeadlineClockMs: record.GetDrainDeadlineClockMs(),
 		RequiredVolumeMask: record.GetRequiredVolumeMask(), AdoptedVolumeMask: record.GetAdoptedVolumeMask(),
-		Volumes: NewTaskVolumes(record.GetMounts()), ChecksImageVolumes: record.GetChecksImageVolumes(),
+		Volumes: NewTaskVolumes(record.GetMounts()), ChecksImageVolumes: record.GetChecksImageVolumes(), Standby: StandbyState(record.GetStandby()),
 	}
 }
 

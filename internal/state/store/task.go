@@ -50,6 +50,8 @@ type Task struct {
 	DataDiscarded bool
 	// ChecksImageVolumes is that of workerpb.AssignedTask.
 	ChecksImageVolumes bool
+	// Standby is StandbyNone unless the task is a standby task, which is Held too.
+	Standby StandbyState
 }
 
 // BelongsTo reports whether the stored task t is one of the existing service with serviceID.
@@ -126,7 +128,11 @@ func (st *Store) WriteTask(previous, record *Task) (next *Task) {
 		st.countTemplateUse(s, subject.Template, after.assigned-before.assigned, after.Running-before.Running)
 	}
 	indexKey(&s.StoppingTasks, subject.ID, int(after.Stopping-before.Stopping))
-	if added := int(after.assigned - before.assigned); added != 0 {
+	added := countAssigned(next) - countAssigned(previous)
+	if added != 0 {
+		if subject.IsStandby() {
+			st.retainTemplate(subject.Template, added)
+		}
 		w.AssignedCount += uint32(added)
 		w.Reserved.subtract(sharedDemand, -1)
 		w.Reserved.subtract(w.getSharedDemand(subject), 1)
@@ -142,7 +148,7 @@ func (st *Store) WriteTask(previous, record *Task) (next *Task) {
 	// A new or released task can keep the stopping tasks of its slot from counting toward a replica limit.
 	isNewOrReleased := next != nil && (previous == nil || (previous.Held && !next.Held))
 	mayLowerReplicaCount := isNewOrReleased && w.Tasks.Len() > int(w.AssignedCount) && !st.IsBelowLevel3()
-	if next == nil || after.assigned < before.assigned || mayLowerReplicaCount {
+	if next == nil || added < 0 || mayLowerReplicaCount {
 		st.MarkFreed(w)
 	}
 	st.getVolumeModel().noteTaskWrite(s, w, previous, next)

@@ -89,6 +89,8 @@ func CloneMove(move *statepb.MoveRecord) *statepb.MoveRecord {
 	return &statepb.MoveRecord{
 		Order: move.Order, SourceStoreId: move.SourceStoreId, TargetStoreId: move.TargetStoreId, Cause: move.Cause,
 		Progress: move.Progress, ProgressClockMs: move.ProgressClockMs, Obstacle: move.Obstacle, CheckClockMs: move.CheckClockMs,
+		StandbyTaskIds: move.StandbyTaskIds, StartClockMs: move.StartClockMs, ConvergenceMs: move.ConvergenceMs,
+		JobWaitClockMs: move.JobWaitClockMs, IsForDrain: move.IsForDrain,
 	}
 }
 

@@ -1032,7 +1032,9 @@ type TaskRecord struct {
 	// AssignedTask.runs_to_completion. From feature level 5.
 	RunsToCompletion bool `protobuf:"varint,120,opt,name=runs_to_completion,json=runsToCompletion,proto3" json:"runs_to_completion,omitempty"`
 	// AssignedTask.gpu_mask. From feature level 5.
-	GpuMask       uint64 `protobuf:"varint,140,opt,name=gpu_mask,json=gpuMask,proto3" json:"gpu_mask,omitempty"`
+	GpuMask uint64 `protobuf:"varint,140,opt,name=gpu_mask,json=gpuMask,proto3" json:"gpu_mask,omitempty"`
+	// Not 0 for a standby task of a move with data: 1 until its worker has prepared it, and then 2. From feature level 6.
+	Standby       uint32 `protobuf:"varint,230,opt,name=standby,proto3" json:"standby,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1256,6 +1258,13 @@ func (x *TaskRecord) GetGpuMask() uint64 {
 	return 0
 }
 
+func (x *TaskRecord) GetStandby() uint32 {
+	if x != nil {
+		return x.Standby
+	}
+	return 0
+}
+
 // SlotRecord is one replica of a service. A record without a phase is a deletion.
 type SlotRecord struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1435,6 +1444,9 @@ type ReservationRecord struct {
 	MemoryMib   uint32                 `protobuf:"varint,3,opt,name=memory_mib,json=memoryMib,proto3" json:"memory_mib,omitempty"`
 	// The host ports, in the form 80/tcp.
 	Ports []string `protobuf:"bytes,4,rep,name=ports,proto3" json:"ports,omitempty"`
+	// A move with data has given the slot this worker, which starts its next task even if it is draining, has lost a label or is
+	// overcommitted. From feature level 6.
+	IsGuaranteed bool `protobuf:"varint,230,opt,name=is_guaranteed,json=isGuaranteed,proto3" json:"is_guaranteed,omitempty"`
 	// From feature level 5.
 	Gpus          uint32 `protobuf:"varint,140,opt,name=gpus,proto3" json:"gpus,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1497,6 +1509,13 @@ func (x *ReservationRecord) GetPorts() []string {
 		return x.Ports
 	}
 	return nil
+}
+
+func (x *ReservationRecord) GetIsGuaranteed() bool {
+	if x != nil {
+		return x.IsGuaranteed
+	}
+	return false
 }
 
 func (x *ReservationRecord) GetGpus() uint32 {
@@ -2935,7 +2954,7 @@ const file_internal_wire_statepb_fleet_proto_rawDesc = "" +
 	"\x0eTemplateRecord\x12!\n" +
 	"\fservice_name\x18\x01 \x01(\tR\vserviceName\x12\x16\n" +
 	"\x06global\x18\x02 \x01(\bR\x06global\x12\x12\n" +
-	"\x04spec\x18\x03 \x01(\fR\x04spec\"\xfc\a\n" +
+	"\x04spec\x18\x03 \x01(\fR\x04spec\"\x97\b\n" +
 	"\n" +
 	"TaskRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1d\n" +
@@ -2966,7 +2985,8 @@ const file_internal_wire_statepb_fleet_proto_rawDesc = "" +
 	"\x14checks_image_volumes\x18e \x01(\bR\x12checksImageVolumes\x125\n" +
 	"\x17drain_deadline_clock_ms\x18\x11 \x01(\x03R\x14drainDeadlineClockMs\x12,\n" +
 	"\x12runs_to_completion\x18x \x01(\bR\x10runsToCompletion\x12\x1a\n" +
-	"\bgpu_mask\x18\x8c\x01 \x01(\x04R\agpuMask\"\xb0\x04\n" +
+	"\bgpu_mask\x18\x8c\x01 \x01(\x04R\agpuMask\x12\x19\n" +
+	"\astandby\x18\xe6\x01 \x01(\rR\astandby\"\xb0\x04\n" +
 	"\n" +
 	"SlotRecord\x12\x1d\n" +
 	"\n" +
@@ -2988,14 +3008,15 @@ const file_internal_wire_statepb_fleet_proto_rawDesc = "" +
 	"lastWorker\x12&\n" +
 	"\x0fawaited_task_id\x182 \x01(\x04R\rawaitedTaskId\x12%\n" +
 	"\x0eawaited_worker\x183 \x01(\rR\rawaitedWorker\x12?\n" +
-	"\vreservation\x18F \x01(\v2\x1d.quorate.v1.ReservationRecordR\vreservation\"\x9f\x01\n" +
+	"\vreservation\x18F \x01(\v2\x1d.quorate.v1.ReservationRecordR\vreservation\"\xc5\x01\n" +
 	"\x11ReservationRecord\x12!\n" +
 	"\fworker_index\x18\x01 \x01(\rR\vworkerIndex\x12\x1d\n" +
 	"\n" +
 	"cpu_millis\x18\x02 \x01(\rR\tcpuMillis\x12\x1d\n" +
 	"\n" +
 	"memory_mib\x18\x03 \x01(\rR\tmemoryMib\x12\x14\n" +
-	"\x05ports\x18\x04 \x03(\tR\x05ports\x12\x13\n" +
+	"\x05ports\x18\x04 \x03(\tR\x05ports\x12$\n" +
+	"\ris_guaranteed\x18\xe6\x01 \x01(\bR\fisGuaranteed\x12\x13\n" +
 	"\x04gpus\x18\x8c\x01 \x01(\rR\x04gpus\"\xb6\x06\n" +
 	"\x11VolumeClaimRecord\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x1d\n" +

@@ -292,6 +292,7 @@ func (m *TaskRecord) CloneVT() *TaskRecord {
 	r.DrainDeadlineClockMs = m.DrainDeadlineClockMs
 	r.RunsToCompletion = m.RunsToCompletion
 	r.GpuMask = m.GpuMask
+	r.Standby = m.Standby
 	if rhs := m.SpecHash; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -355,6 +356,7 @@ func (m *ReservationRecord) CloneVT() *ReservationRecord {
 	r.WorkerIndex = m.WorkerIndex
 	r.CpuMillis = m.CpuMillis
 	r.MemoryMib = m.MemoryMib
+	r.IsGuaranteed = m.IsGuaranteed
 	r.Gpus = m.Gpus
 	if rhs := m.Ports; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
@@ -1249,6 +1251,9 @@ func (this *TaskRecord) EqualVT(that *TaskRecord) bool {
 	if !this.OfflineRestart.EqualVT(that.OfflineRestart) {
 		return false
 	}
+	if this.Standby != that.Standby {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1348,6 +1353,9 @@ func (this *ReservationRecord) EqualVT(that *ReservationRecord) bool {
 		}
 	}
 	if this.Gpus != that.Gpus {
+		return false
+	}
+	if this.IsGuaranteed != that.IsGuaranteed {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2875,6 +2883,13 @@ func (m *TaskRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Standby != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Standby))
+		i--
+		dAtA[i] = 0xe
+		i--
+		dAtA[i] = 0xb0
+	}
 	if m.OfflineRestart != nil {
 		size, err := m.OfflineRestart.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -3281,6 +3296,18 @@ func (m *ReservationRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsGuaranteed {
+		i--
+		if m.IsGuaranteed {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xe
+		i--
+		dAtA[i] = 0xb0
 	}
 	if m.Gpus != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Gpus))
@@ -4986,6 +5013,9 @@ func (m *TaskRecord) SizeVT() (n int) {
 		l = m.OfflineRestart.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.Standby != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Standby))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5075,6 +5105,9 @@ func (m *ReservationRecord) SizeVT() (n int) {
 	}
 	if m.Gpus != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Gpus))
+	}
+	if m.IsGuaranteed {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8462,6 +8495,25 @@ func (m *TaskRecord) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 230:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Standby", wireType)
+			}
+			m.Standby = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Standby |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9042,6 +9094,26 @@ func (m *ReservationRecord) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 230:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsGuaranteed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsGuaranteed = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1620,9 +1620,19 @@ type MoveRecord struct {
 	// The source's newest update, and the orchestration time at which it applied.
 	Progress        *MoveUpdate `protobuf:"bytes,5,opt,name=progress,proto3" json:"progress,omitempty"`
 	ProgressClockMs int64       `protobuf:"varint,6,opt,name=progress_clock_ms,json=progressClockMs,proto3" json:"progress_clock_ms,omitempty"`
-	// Why the tasks cannot run on the target at present, and the orchestration time of the next check.
-	Obstacle      string `protobuf:"bytes,7,opt,name=obstacle,proto3" json:"obstacle,omitempty"`
-	CheckClockMs  int64  `protobuf:"varint,8,opt,name=check_clock_ms,json=checkClockMs,proto3" json:"check_clock_ms,omitempty"`
+	// Why the tasks cannot stop at present, and the orchestration time of the next check. From feature level 6, that time is the
+	// deadline of a phase after the stop.
+	Obstacle     string `protobuf:"bytes,7,opt,name=obstacle,proto3" json:"obstacle,omitempty"`
+	CheckClockMs int64  `protobuf:"varint,8,opt,name=check_clock_ms,json=checkClockMs,proto3" json:"check_clock_ms,omitempty"`
+	// The standby tasks on the target.
+	StandbyTaskIds []uint64 `protobuf:"varint,30,rep,packed,name=standby_task_ids,json=standbyTaskIds,proto3" json:"standby_task_ids,omitempty"`
+	// The orchestration time of the command, and the time from then until the passes first converged, or 0.
+	StartClockMs  int64 `protobuf:"varint,31,opt,name=start_clock_ms,json=startClockMs,proto3" json:"start_clock_ms,omitempty"`
+	ConvergenceMs int64 `protobuf:"varint,32,opt,name=convergence_ms,json=convergenceMs,proto3" json:"convergence_ms,omitempty"`
+	// The orchestration time since which the move has waited only for running jobs, or 0.
+	JobWaitClockMs int64 `protobuf:"varint,33,opt,name=job_wait_clock_ms,json=jobWaitClockMs,proto3" json:"job_wait_clock_ms,omitempty"`
+	// The move empties a draining worker, and is cancelled if the drain ends before the stop.
+	IsForDrain    bool `protobuf:"varint,34,opt,name=is_for_drain,json=isForDrain,proto3" json:"is_for_drain,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1711,6 +1721,41 @@ func (x *MoveRecord) GetCheckClockMs() int64 {
 		return x.CheckClockMs
 	}
 	return 0
+}
+
+func (x *MoveRecord) GetStandbyTaskIds() []uint64 {
+	if x != nil {
+		return x.StandbyTaskIds
+	}
+	return nil
+}
+
+func (x *MoveRecord) GetStartClockMs() int64 {
+	if x != nil {
+		return x.StartClockMs
+	}
+	return 0
+}
+
+func (x *MoveRecord) GetConvergenceMs() int64 {
+	if x != nil {
+		return x.ConvergenceMs
+	}
+	return 0
+}
+
+func (x *MoveRecord) GetJobWaitClockMs() int64 {
+	if x != nil {
+		return x.JobWaitClockMs
+	}
+	return 0
+}
+
+func (x *MoveRecord) GetIsForDrain() bool {
+	if x != nil {
+		return x.IsForDrain
+	}
+	return false
 }
 
 // InventoryUsage measures the markers that a worker has reported, from all its stores, during one restore or after it.
@@ -1930,7 +1975,7 @@ const file_internal_wire_statepb_volume_proto_rawDesc = "" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12!\n" +
 	"\finstance_key\x18\x02 \x01(\x06R\vinstanceKey\x12\x17\n" +
 	"\acopy_id\x18\x03 \x01(\x06R\x06copyId\x12\x1b\n" +
-	"\tis_exempt\x18\x04 \x01(\bR\bisExempt\"\xd4\x02\n" +
+	"\tis_exempt\x18\x04 \x01(\bR\bisExempt\"\x98\x04\n" +
 	"\n" +
 	"MoveRecord\x12+\n" +
 	"\x05order\x18\x01 \x01(\v2\x15.quorate.v1.MoveOrderR\x05order\x12&\n" +
@@ -1940,7 +1985,13 @@ const file_internal_wire_statepb_volume_proto_rawDesc = "" +
 	"\bprogress\x18\x05 \x01(\v2\x16.quorate.v1.MoveUpdateR\bprogress\x12*\n" +
 	"\x11progress_clock_ms\x18\x06 \x01(\x03R\x0fprogressClockMs\x12\x1a\n" +
 	"\bobstacle\x18\a \x01(\tR\bobstacle\x12$\n" +
-	"\x0echeck_clock_ms\x18\b \x01(\x03R\fcheckClockMs\"g\n" +
+	"\x0echeck_clock_ms\x18\b \x01(\x03R\fcheckClockMs\x12(\n" +
+	"\x10standby_task_ids\x18\x1e \x03(\x04R\x0estandbyTaskIds\x12$\n" +
+	"\x0estart_clock_ms\x18\x1f \x01(\x03R\fstartClockMs\x12%\n" +
+	"\x0econvergence_ms\x18  \x01(\x03R\rconvergenceMs\x12)\n" +
+	"\x11job_wait_clock_ms\x18! \x01(\x03R\x0ejobWaitClockMs\x12 \n" +
+	"\fis_for_drain\x18\" \x01(\bR\n" +
+	"isForDrain\"g\n" +
 	"\x0eInventoryUsage\x12\x1d\n" +
 	"\n" +
 	"restore_id\x18\x01 \x01(\x04R\trestoreId\x12\x17\n" +

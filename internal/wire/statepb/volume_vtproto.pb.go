@@ -481,6 +481,15 @@ func (m *MoveRecord) CloneVT() *MoveRecord {
 	r.ProgressClockMs = m.ProgressClockMs
 	r.Obstacle = m.Obstacle
 	r.CheckClockMs = m.CheckClockMs
+	r.StartClockMs = m.StartClockMs
+	r.ConvergenceMs = m.ConvergenceMs
+	r.JobWaitClockMs = m.JobWaitClockMs
+	r.IsForDrain = m.IsForDrain
+	if rhs := m.StandbyTaskIds; rhs != nil {
+		tmpContainer := make([]uint64, len(rhs))
+		copy(tmpContainer, rhs)
+		r.StandbyTaskIds = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1200,6 +1209,27 @@ func (this *MoveRecord) EqualVT(that *MoveRecord) bool {
 		return false
 	}
 	if this.CheckClockMs != that.CheckClockMs {
+		return false
+	}
+	if len(this.StandbyTaskIds) != len(that.StandbyTaskIds) {
+		return false
+	}
+	for i, vx := range this.StandbyTaskIds {
+		vy := that.StandbyTaskIds[i]
+		if vx != vy {
+			return false
+		}
+	}
+	if this.StartClockMs != that.StartClockMs {
+		return false
+	}
+	if this.ConvergenceMs != that.ConvergenceMs {
+		return false
+	}
+	if this.JobWaitClockMs != that.JobWaitClockMs {
+		return false
+	}
+	if this.IsForDrain != that.IsForDrain {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2619,6 +2649,61 @@ func (m *MoveRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsForDrain {
+		i--
+		if m.IsForDrain {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0x90
+	}
+	if m.JobWaitClockMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.JobWaitClockMs))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0x88
+	}
+	if m.ConvergenceMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ConvergenceMs))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0x80
+	}
+	if m.StartClockMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StartClockMs))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf8
+	}
+	if len(m.StandbyTaskIds) > 0 {
+		var pksize2 int
+		for _, num := range m.StandbyTaskIds {
+			pksize2 += protohelpers.SizeOfVarint(uint64(num))
+		}
+		i -= pksize2
+		j1 := i
+		for _, num := range m.StandbyTaskIds {
+			for num >= 1<<7 {
+				dAtA[j1] = uint8(uint64(num)&0x7f | 0x80)
+				num >>= 7
+				j1++
+			}
+			dAtA[j1] = uint8(num)
+			j1++
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize2))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf2
+	}
 	if m.CheckClockMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CheckClockMs))
 		i--
@@ -3293,6 +3378,25 @@ func (m *MoveRecord) SizeVT() (n int) {
 	}
 	if m.CheckClockMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.CheckClockMs))
+	}
+	if len(m.StandbyTaskIds) > 0 {
+		l = 0
+		for _, e := range m.StandbyTaskIds {
+			l += protohelpers.SizeOfVarint(uint64(e))
+		}
+		n += 2 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if m.StartClockMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.StartClockMs))
+	}
+	if m.ConvergenceMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ConvergenceMs))
+	}
+	if m.JobWaitClockMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.JobWaitClockMs))
+	}
+	if m.IsForDrain {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6908,6 +7012,159 @@ func (m *MoveRecord) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 30:
+			if wireType == 0 {
+				var v uint64
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					v |= uint64(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				m.StandbyTaskIds = append(m.StandbyTaskIds, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				var count int
+				for _, integer := range dAtA[iNdEx:postIndex] {
+					if integer < 128 {
+						count++
+					}
+				}
+				elementCount = count
+				if elementCount != 0 && len(m.StandbyTaskIds) == 0 {
+					m.StandbyTaskIds = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					for shift := uint(0); ; shift += 7 {
+						if shift >= 64 {
+							return protohelpers.ErrIntOverflow
+						}
+						if iNdEx >= l {
+							return io.ErrUnexpectedEOF
+						}
+						b := dAtA[iNdEx]
+						iNdEx++
+						v |= uint64(b&0x7F) << shift
+						if b < 0x80 {
+							break
+						}
+					}
+					m.StandbyTaskIds = append(m.StandbyTaskIds, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field StandbyTaskIds", wireType)
+			}
+		case 31:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StartClockMs", wireType)
+			}
+			m.StartClockMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StartClockMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 32:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ConvergenceMs", wireType)
+			}
+			m.ConvergenceMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ConvergenceMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 33:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field JobWaitClockMs", wireType)
+			}
+			m.JobWaitClockMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.JobWaitClockMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 34:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsForDrain", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsForDrain = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
