@@ -30,8 +30,9 @@ func (g rolloutGate) applyTo(s *store.Service) {
 }
 
 // checkCanaryUpdate rejects a change whose effects would not wait for the promotion. existing is nil for a new service.
-func checkCanaryUpdate(existing *store.Service, next *api.ServiceSpec) error {
-	if existing == nil || existing.Slots.Len() == 0 {
+func (o *Orchestrator) checkCanaryUpdate(existing *store.Service, next *api.ServiceSpec) error {
+	// A canary stage outlasts a scale to 0, and new slots then get the earlier revision.
+	if existing == nil || existing.Slots.Len() == 0 && (existing.Rollout.Canaries == 0 || o.store.IsBelowLevel6()) {
 		return nil
 	}
 	current, replacesTasks := existing.Config.Spec, next.GetUpdate().GetCanaries() != 0 && store.ReplacesTasks(existing.Config.Spec, next)

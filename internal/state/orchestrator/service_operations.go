@@ -35,7 +35,7 @@ func (o *Orchestrator) DeployService(commandID certificate.Hash, operation *api.
 		o.checkReplicaQuota(next.GetName(), existing, replicas), o.checkSpecQuota(existing, next), o.store.CheckPortsAndNames(existing, next)); err != nil {
 		return 0, err
 	}
-	if err := cmp.Or(checkCanaryUpdate(existing, next), checkJobChange(existing, next), o.checkJobConversion(existing, next)); err != nil {
+	if err := cmp.Or(o.checkCanaryUpdate(existing, next), checkJobChange(existing, next), o.checkJobConversion(existing, next)); err != nil {
 		return 0, err
 	}
 	if existing != nil {
