@@ -52,7 +52,7 @@ const (
 
 	// storeCheckInterval is the time between checks that the store of volumes is present, or attempts to open it.
 	storeCheckInterval = 3 * time.Second
-	// maxConcurrentOrders is the number of copies that the store changes at once.
+	// maxConcurrentOrders is the number of copies that the store changes at once for each orderPool.
 	maxConcurrentOrders = 8
 	// An order that has failed is repeated after firstOrderRetryDelay. After that, orders and tasks try every volumeRetryInterval.
 	firstOrderRetryDelay = time.Second

@@ -3,6 +3,7 @@ package worker
 import (
 	"errors"
 	"maps"
+	"slices"
 	"time"
 
 	"github.com/quorate/quorate/api"
@@ -17,6 +18,8 @@ type copyOrders struct {
 	// byCopyID has each order of the assignment, and running the copies for which the store is carrying out this or an earlier order.
 	byCopyID map[uint64]*copyOrder
 	running  map[uint64]bool
+	// runningCounts has the number of those attempts in each pool.
+	runningCounts map[orderPool]int
 	// finishedCount rises whenever a marker may have changed.
 	finishedCount uint64
 }
@@ -60,33 +63,76 @@ func (a *Agent) recordOrders(assignment *workerpb.Assignment) {
 	})
 }
 
-// startOrders carries out the pending orders in the background, up to maxConcurrentOrders. It reports whether assignment stayed authorized.
-func (a *Agent) startOrders(assignment *workerpb.Assignment) bool {
+// orderPool groups the orders that share maxConcurrentOrders attempts. An order that is slow or keeps failing, such as one that needs
+// a missing plugin, thus delays only its own kind.
+type orderPool struct {
+	// createsData is set for an order to create or adopt, and driver is then that of its volume.
+	driver                        string
+	createsData, deletes, isRetry bool
+}
+
+func (o *copyOrder) getPool() orderPool {
+	pool := orderPool{createsData: o.MayCreate || o.MayAdopt, deletes: o.Deletes, isRetry: !o.retryAt.IsZero()}
+	if volumes := o.GetMarker().GetVolumes(); pool.createsData && len(volumes) > 0 {
+		pool.driver = volumes[0].GetDefinition().GetDriver()
+	}
+	return pool
+}
+
+// listDueOrders returns the orders of assignment that may be attempted now. Those that have waited longest for a retry precede the other retries.
+func (a *Agent) listDueOrders(assignment *workerpb.Assignment) (orders []*copyOrder) {
 	for _, assigned := range assignment.CopyOrders {
-		store, copyID := a.findStore(assignment), assigned.GetMarker().GetCopyId()
-		if store == nil || len(a.orders.running) == maxConcurrentOrders {
-			break
+		copyID := assigned.GetMarker().GetCopyId()
+		if order := a.orders.byCopyID[copyID]; order.isPending() && !a.orders.running[copyID] && !time.Now().Before(order.retryAt) {
+			orders = append(orders, order)
 		}
-		order := a.orders.byCopyID[copyID]
-		if !order.isPending() || a.orders.running[copyID] || time.Now().Before(order.retryAt) {
+	}
+	slices.SortStableFunc(orders, func(left, right *copyOrder) int { return left.retryAt.Compare(right.retryAt) })
+	return orders
+}
+
+// startOrders carries out the due orders in the background. It reports whether assignment stayed authorized.
+func (a *Agent) startOrders(assignment *workerpb.Assignment) bool {
+	store := a.findStore(assignment)
+	if store == nil {
+		return true
+	}
+	for _, order := range a.listDueOrders(assignment) {
+		copyID, pool := order.GetMarker().GetCopyId(), order.getPool()
+		if a.orders.running[copyID] || a.orders.runningCounts[pool] == maxConcurrentOrders {
 			continue
 		}
-		a.orders.running[copyID] = true
-		if !a.callDriver(assignment, func(driver.Driver) { a.background.Go(func() { a.executeOrder(store, order) }) }) {
-			delete(a.orders.running, copyID)
+		a.orders.beginAttempt(copyID, pool)
+		if !a.callDriver(assignment, func(driver.Driver) { a.background.Go(func() { a.executeOrder(store, order, pool) }) }) {
+			a.orders.endAttempt(copyID, pool)
 			return false
 		}
 	}
 	return true
 }
 
+func (o *copyOrders) beginAttempt(copyID uint64, pool orderPool) {
+	if o.runningCounts == nil {
+		o.runningCounts = map[orderPool]int{}
+	}
+	o.running[copyID] = true
+	o.runningCounts[pool]++
+}
+
+func (o *copyOrders) endAttempt(copyID uint64, pool orderPool) {
+	delete(o.running, copyID)
+	if o.runningCounts[pool]--; o.runningCounts[pool] == 0 {
+		delete(o.runningCounts, pool)
+	}
+}
+
 // executeOrder makes one attempt. It takes the mutex itself.
-func (a *Agent) executeOrder(store *volumestore.Store, order *copyOrder) {
+func (a *Agent) executeOrder(store *volumestore.Store, order *copyOrder, pool orderPool) {
 	copyID := order.GetMarker().GetCopyId()
 	err := store.ExecuteOrder(a.store.ctx, order.CopyOrder)
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	delete(a.orders.running, copyID)
+	a.orders.endAttempt(copyID, pool)
 	a.orders.finishedCount++
 	outcome := classifyOutcome(err)
 	order.isMountable = order.Marker.GetIsActive() && (err == nil || errors.Is(err, volumestore.ErrNotRewritten))
