@@ -27,7 +27,7 @@ var currentPermissionRules = permissionRules{spec.NormalizePermissions, spec.Lis
 
 func (c *clusterContext) getPermissionRules() permissionRules {
 	return store.SelectByLevel(c.membership.FeatureLevel,
-		level2PermissionRules, level2PermissionRules, level4PermissionRules, level4PermissionRules, currentPermissionRules, currentPermissionRules)
+		level2PermissionRules, level2PermissionRules, level4PermissionRules, level4PermissionRules, level5PermissionRules, currentPermissionRules)
 }
 
 // listUncovered returns the permissions beyond granted that the containers of a service use, or may start with.

@@ -41,7 +41,7 @@ func (s *State) migrateLevel4Grants(request *request) {
 		request.addEvent(eventClassAccess, "grant.update", conversion.grant.Service, conversion.describe())
 	}
 	for _, name := range s.Fleet().ListServiceNames() {
-		s.grantUsedPermissions(request, name, currentPermissionRules)
+		s.grantUsedPermissions(request, name, level5PermissionRules)
 	}
 }
 

@@ -15,7 +15,10 @@ func (s *State) raiseToLevel(request *request, level uint32) error {
 			return err
 		}
 	}
-	s.raiseFeatureLevel(request, level)
+	wasBelowLevel6 := s.IsBelowLevel6()
+	if s.raiseFeatureLevel(request, level); wasBelowLevel6 && !s.IsBelowLevel6() {
+		s.migrateLevel5Grants(request)
+	}
 	return nil
 }
 

@@ -132,6 +132,9 @@ func (a *Agent) createRequest(assigned *workerpb.AssignedTask, encodedSpec []byt
 		if err := (proto.UnmarshalOptions{DiscardUnknown: true}).Unmarshal(encodedSpec, known); err != nil || !known.EqualVT(request.Spec) {
 			return request, errors.New("the spec has a field of a later release; upgrade this worker")
 		}
+		if a.launcher.traits.Tunnel != nil && assigned.Address == 0 && !request.Spec.GetContainer().GetHostNetwork() {
+			return request, errors.New("the worker's subnet has no free address")
+		}
 	}
 	for index, mount := range request.Spec.GetContainer().GetMounts() {
 		if (&api.Mount{Source: mount.Source}).ResolveScope() == api.MountScope_MOUNT_SCOPE_DISPOSABLE {

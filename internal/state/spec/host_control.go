@@ -38,6 +38,9 @@ func ListMissingPermissionsAtLevel(level uint32, task *api.TaskSpec, granted []s
 	if level < 5 {
 		return ListMissingPermissionsAtLevel4(task, granted)
 	}
+	if level == 5 {
+		return ListMissingPermissionsAtLevel5(task, granted)
+	}
 	return ListMissingPermissions(task, granted)
 }
 

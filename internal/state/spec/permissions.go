@@ -133,7 +133,8 @@ func normalizePortPermission(argument string) (string, error) {
 //
 // A host path covers no path below it: a container that can write there could replace that path with a symbolic link.
 func ListMissingPermissions(task *api.TaskSpec, granted []string) []string {
-	return listMissingPermissions(task, granted, selectReadOnlyBindKind)
+	missing := listMissingPermissions(task, granted, selectReadOnlyBindKind)
+	return sortPermissions(append(missing, listMissingLogOptionPermissions(task.GetContainer().GetLogging(), granted)...))
 }
 
 func listMissingPermissions(task *api.TaskSpec, granted []string, selectReadOnlyKind func(source string) string) (missing []string) {

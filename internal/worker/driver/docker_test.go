@@ -96,7 +96,7 @@ func TestDockerSettingsTakeEffect(t *testing.T) {
 		{&api.ContainerSpec{Ulimits: []*api.Ulimit{{Name: "locks", Soft: 77, Hard: -1}}}, "read=/proc/self/limits", "77                   unlimited"},
 		{&api.ContainerSpec{Sysctls: []*api.Label{{Key: "net.core.somaxconn", Value: "99"}}}, "read=/proc/sys/net/core/somaxconn", "99\n"},
 		{&api.ContainerSpec{ExtraHosts: []string{"db:127.0.0.9"}}, "read=/etc/hosts", "127.0.0.9\tdb"},
-		{&api.ContainerSpec{DnsServers: []string{"127.0.0.8"}}, "read=/etc/resolv.conf", "nameserver 127.0.0.8"},
+		{&api.ContainerSpec{DnsServers: []string{"127.0.0.8"}, HostNetwork: true}, "read=/etc/resolv.conf", "nameserver 127.0.0.8"},
 		{&api.ContainerSpec{ShmSizeBytes: 3 << 20}, "read=/proc/mounts", "size=3072k"},
 		{&api.ContainerSpec{Mounts: []*api.Mount{tmpfs}}, "read=/proc/mounts", "size=1024k,mode=1770"},
 		{&api.ContainerSpec{Mounts: []*api.Mount{tmpfs}, ReadOnly: true}, "write=/scratch/a write=/b", "open /b: read-only file system"},

@@ -3,6 +3,7 @@ package docker
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -25,6 +26,9 @@ type observation struct {
 
 // observeContainer inspects t. Only one goroutine at a time calls it for a task.
 func (d *Driver) observeContainer(ctx context.Context, t *task) (seen observation, _ error) {
+	// The engine locks a container while its log driver or one of its mounts blocks, and still responds to pings.
+	ctx, cancel := context.WithTimeout(ctx, d.getInspectionTimeout())
+	defer cancel()
 	instance, err := d.identifyEngine(ctx)
 	if err != nil {
 		return seen, err
@@ -52,16 +56,25 @@ func (d *Driver) observeContainer(ctx context.Context, t *task) (seen observatio
 }
 
 // waitForExit finishes t once it has no process. It believes only an inspection, because a wait also ends when the
-// engine restarts and keeps its containers. If the engine does not return, the absence of the container's process
-// decides.
+// engine restarts and keeps its containers. If the engine does not return, or does not respond about this container, the
+// absence of the container's process decides.
 func (d *Driver) waitForExit(t *task) {
 	t.MainProcess = cmp.Or(t.MainProcess, d.identifyProcess(t.pid))
 	d.saveRecord(t)
 	t.waitForStartResponse()
 	for {
 		seen, err := d.observeAfterWait(t)
-		if err != nil && t.ctx.Err() == nil && d.disconnectIfExited(t) && d.hasEngineTimedOut() {
-			seen, err = observation{failure: unobservedExitMessage}, nil
+		isBlocked := errors.Is(err, context.DeadlineExceeded)
+		if pid := parseProcessID(t.MainProcess); isBlocked && t.pid == 0 && d.hasMainProcessExited(t, pid, "") {
+			t.pid = pid
+		}
+		if err != nil && t.ctx.Err() == nil && d.disconnectIfExited(t) {
+			if isBlocked {
+				t.unreportedExitDuration += d.getInspectionTimeout()
+			}
+			if d.hasEngineTimedOut() || isBlocked && t.unreportedExitDuration > d.getExitTimeout(t) {
+				seen, err = observation{failure: unobservedExitMessage}, nil
+			}
 		}
 		if err == nil && !isRunning(seen.state) {
 			d.finishAfterLastProcess(t, seen)
@@ -106,24 +119,27 @@ func (d *Driver) observeAfterWait(t *task) (observation, error) {
 		d.publishStatus(t)
 	}
 	d.mutex.Unlock()
-	waiter := d.getEngine().ContainerWait(ctx, t.containerID, client.ContainerWaitOptions{})
-	// An engine whose runtime hangs still responds, but learns of no exit.
-	timeout := d.config.EngineTimeout
-	if t.HasInitGate {
-		// The engine adds only the end of the output, and whether the command has run out of memory.
-		timeout = min(timeout, slowRequestTimeout)
-	}
-	checkInterval := min(pingInterval, timeout/3)
-	for exitedFor := time.Duration(0); exitedFor <= timeout; {
+	waitEnded := make(chan struct{})
+	go func() {
+		defer close(waitEnded)
+		// This call itself blocks while the engine has locked the container.
+		waiter := d.getEngine().ContainerWait(ctx, t.containerID, client.ContainerWaitOptions{})
 		select {
 		case <-waiter.Result:
-			return d.observeContainer(ctx, t)
 		case err := <-waiter.Error:
 			d.config.Logger.Debug("the wait for a container's exit ended", "task", t.ID, "error", err)
+		}
+	}()
+	// An engine whose runtime hangs still responds, but learns of no exit.
+	timeout := d.getExitTimeout(t)
+	checkInterval := min(pingInterval, timeout/3)
+	for t.unreportedExitDuration = 0; t.unreportedExitDuration <= timeout; {
+		select {
+		case <-waitEnded:
 			return d.observeContainer(ctx, t)
 		case <-time.After(checkInterval):
 			if d.disconnectIfExited(t) {
-				exitedFor += checkInterval
+				t.unreportedExitDuration += checkInterval
 			}
 		}
 	}
@@ -131,6 +147,19 @@ func (d *Driver) observeAfterWait(t *task) (observation, error) {
 		return observation{failure: unobservedExitMessage}, nil
 	}
 	return seen, err
+}
+
+// getExitTimeout returns how long after the exit of its main process t waits for the engine's report.
+func (d *Driver) getExitTimeout(t *task) time.Duration {
+	if t.HasInitGate {
+		// The engine adds only the end of the output, and whether the command has run out of memory.
+		return min(d.config.EngineTimeout, slowRequestTimeout)
+	}
+	return d.config.EngineTimeout
+}
+
+func (d *Driver) getInspectionTimeout() time.Duration {
+	return max(d.config.EngineTimeout/3, slowRequestTimeout)
 }
 
 // finishAfterLastProcess kills the processes that the engine has lost, and records the exit when none is left.

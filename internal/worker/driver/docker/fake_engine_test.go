@@ -189,11 +189,13 @@ func (e *fakeEngine) addRoutes() {
 		}
 	}
 	e.routes = map[string]func(*http.Request) (int, any){
-		"GET /info":           func(*http.Request) (int, any) { return http.StatusOK, e.info },
-		"GET /version":        func(*http.Request) (int, any) { return http.StatusNotFound, "page not found" },
-		"POST /images/create": func(*http.Request) (int, any) { return http.StatusInternalServerError, "connection refused" },
-		"GET /distribution/":  func(*http.Request) (int, any) { return http.StatusUnauthorized, "unauthorized" },
-		"DELETE /images/":     func(*http.Request) (int, any) { return http.StatusOK, []any{} },
+		"GET /info":             func(*http.Request) (int, any) { return http.StatusOK, e.info },
+		"GET /version":          func(*http.Request) (int, any) { return http.StatusNotFound, "page not found" },
+		"POST /images/create":   func(*http.Request) (int, any) { return http.StatusInternalServerError, "connection refused" },
+		"GET /distribution/":    func(*http.Request) (int, any) { return http.StatusUnauthorized, "unauthorized" },
+		"GET /networks":         func(*http.Request) (int, any) { return http.StatusOK, []any{} },
+		"POST /networks/create": func(*http.Request) (int, any) { return http.StatusCreated, struct{}{} },
+		"DELETE /images/":       func(*http.Request) (int, any) { return http.StatusOK, []any{} },
 		"GET /images/json": func(*http.Request) (int, any) {
 			return http.StatusOK, lo.MapToSlice(e.images, func(_ string, cached image.InspectResponse) image.Summary { return image.Summary{ID: cached.ID} })
 		},

@@ -74,7 +74,9 @@ func (d *Driver) shortenStartPeriod(t *task) *api.HealthCheck {
 	if t.HealthCheck.StartPeriodMs == 0 {
 		return t.HealthCheck
 	}
-	state, err := d.inspectState(t.ctx, t)
+	ctx, cancel := context.WithTimeout(t.ctx, d.getInspectionTimeout())
+	defer cancel()
+	state, err := d.inspectState(ctx, t)
 	if err != nil || state == nil {
 		return t.HealthCheck
 	}

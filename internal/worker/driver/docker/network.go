@@ -49,7 +49,7 @@ func (d *Driver) openRouter() {
 func (d *Driver) GetEndpointConsumer() discovery.Consumer {
 	if d.router == nil {
 		d.config.Logger.Warn(
-			"service networks are unavailable; containers without networks share the engine's default bridge",
+			"service networks are unavailable; containers without networks use an isolated bridge of the engine",
 			"error",
 			d.routerError,
 		)
@@ -58,7 +58,7 @@ func (d *Driver) GetEndpointConsumer() discovery.Consumer {
 	return d.router
 }
 
-// planAttachment returns nil for a task that is on the host's network or, for lack of a router, on the engine's bridge.
+// planAttachment returns nil for a task that is on the host's network or, for lack of a router, on the isolated bridge.
 func (d *Driver) planAttachment(request driver.Task) (*overlay.Attachment, error) {
 	spec, err := request.Spec, d.routerError
 	if err == nil && request.Address == 0 {

@@ -141,9 +141,12 @@ func (d *Driver) createContainer(t *task, request driver.Task, image *localImage
 		}
 	}
 	if t.Attachment != nil {
-		if err := d.attachTask(ctx, t, &options); err != nil {
-			return err
-		}
+		err = d.attachTask(ctx, t, &options)
+	} else {
+		err = d.attachToIsolatedBridge(ctx, options.HostConfig)
+	}
+	if err != nil {
+		return err
 	}
 	labelImageVolumes(&t.record, image, request.Spec.GetContainer().GetMounts(), options.HostConfig)
 	encodedRecord, err := json.Marshal(&t.record)

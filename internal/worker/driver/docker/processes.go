@@ -75,7 +75,13 @@ func (d *Driver) identifyProcess(pid int) string {
 	return d.bootID + "/" + namespace + "/" + strconv.Itoa(pid)
 }
 
-// hasMainProcessExited judges pid, which the engine names as the main process of t, and which is not in its control group. That alone
+// parseProcessID returns the pid in a result of identifyProcess, or 0.
+func parseProcessID(identity string) int {
+	pid, _ := strconv.Atoi(filepath.Base(identity))
+	return pid
+}
+
+// hasMainProcessExited judges pid, which the engine or the record names as the main process of t, and which is not in its control group. That alone
 // proves no exit: pid may be of another PID namespace or hidden by hidepid, or the runtime may name its control groups differently.
 func (d *Driver) hasMainProcessExited(t *task, pid int, engineInstance string) bool {
 	if pid <= 0 {

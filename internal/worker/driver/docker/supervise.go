@@ -40,6 +40,9 @@ type task struct {
 	pid int
 	// isDisconnected is set by disconnectIfExited. Only waitForExit writes it.
 	isDisconnected bool
+	// unreportedExitDuration sums the timeouts that have passed since the main process exited, so that a pause of the agent
+	// does not count. waitForExit owns it.
+	unreportedExitDuration time.Duration
 
 	// hasBeenStarted is set before the engine is asked to start the container.
 	hasBeenStarted, isStopping bool
