@@ -171,7 +171,7 @@ func (c *taskController) deleteStoppedTask(id uint64, outcome jobOutcome) {
 
 // deleteTaskOfRemovedWorker stops and deletes t without waiting for its exit.
 func (c *taskController) deleteTaskOfRemovedWorker(t *store.Task, cause *api.Cause) {
-	if !t.IsStopping() {
+	if !t.IsStopping() && !t.IsStandby() {
 		c.stopTaskImmediately(t, cause, api.EndReason_END_REASON_WORKER_REMOVED)
 	}
 	c.deleteStoppedTask(t.ID, jobInterrupted)
