@@ -1555,10 +1555,13 @@ type DeployService struct {
 	ExpectedServiceId uint64 `protobuf:"varint,60,opt,name=expected_service_id,json=expectedServiceId,proto3" json:"expected_service_id,omitempty"`
 	ExpectedRevision  uint64 `protobuf:"varint,61,opt,name=expected_revision,json=expectedRevision,proto3" json:"expected_revision,omitempty"`
 	// If not 0, the operation creates the service and deletes its tombstone, which must have this Tombstone.removal_number.
-	// From feature level 5.
+	// From feature level 5. From level 6, spec must be that of the tombstone apart from its replica count, and the service gets its
+	// secret versions and its virtual address back.
 	RestoredRemovalNumber uint64 `protobuf:"varint,160,opt,name=restored_removal_number,json=restoredRemovalNumber,proto3" json:"restored_removal_number,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// The restore applies although Tombstone.missing is not empty. From feature level 6.
+	AcceptsLosses bool `protobuf:"varint,161,opt,name=accepts_losses,json=acceptsLosses,proto3" json:"accepts_losses,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DeployService) Reset() {
@@ -1633,6 +1636,13 @@ func (x *DeployService) GetRestoredRemovalNumber() uint64 {
 	return 0
 }
 
+func (x *DeployService) GetAcceptsLosses() bool {
+	if x != nil {
+		return x.AcceptsLosses
+	}
+	return false
+}
+
 // ScaleService sets the replica count.
 type ScaleService struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1688,10 +1698,12 @@ func (x *ScaleService) GetReplicas() uint32 {
 
 // RemoveService deletes a service and stops its tasks. From feature level 5 it leaves a Tombstone.
 type RemoveService struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// The tombstone joins the last removal of the service's stack, which one command could not hold. From feature level 6.
+	ContinuesStackRemoval bool `protobuf:"varint,160,opt,name=continues_stack_removal,json=continuesStackRemoval,proto3" json:"continues_stack_removal,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *RemoveService) Reset() {
@@ -1729,6 +1741,13 @@ func (x *RemoveService) GetName() string {
 		return x.Name
 	}
 	return ""
+}
+
+func (x *RemoveService) GetContinuesStackRemoval() bool {
+	if x != nil {
+		return x.ContinuesStackRemoval
+	}
+	return false
 }
 
 // PurgeService deletes the tombstone of a service, and never a service. From feature level 5.
@@ -4282,19 +4301,21 @@ const file_api_command_proto_rawDesc = "" +
 	"\x14resume_orchestration\x18\xe1\x03 \x01(\v2\x1f.quorate.v1.ResumeOrchestrationH\x00R\x13resumeOrchestrationB\x06\n" +
 	"\x04kind\"\x14\n" +
 	"\x12PauseOrchestration\"\x15\n" +
-	"\x13ResumeOrchestration\"\xa8\x02\n" +
+	"\x13ResumeOrchestration\"\xd0\x02\n" +
 	"\rDeployService\x12+\n" +
 	"\x04spec\x18\x01 \x01(\v2\x17.quorate.v1.ServiceSpecR\x04spec\x12)\n" +
 	"\x04mode\x18\x02 \x01(\x0e2\x15.quorate.v1.WriteModeR\x04mode\x12)\n" +
 	"\x10expected_version\x18\x03 \x01(\x04R\x0fexpectedVersion\x12.\n" +
 	"\x13expected_service_id\x18< \x01(\x04R\x11expectedServiceId\x12+\n" +
 	"\x11expected_revision\x18= \x01(\x04R\x10expectedRevision\x127\n" +
-	"\x17restored_removal_number\x18\xa0\x01 \x01(\x04R\x15restoredRemovalNumber\">\n" +
+	"\x17restored_removal_number\x18\xa0\x01 \x01(\x04R\x15restoredRemovalNumber\x12&\n" +
+	"\x0eaccepts_losses\x18\xa1\x01 \x01(\bR\racceptsLosses\">\n" +
 	"\fScaleService\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
-	"\breplicas\x18\x02 \x01(\rR\breplicas\"#\n" +
+	"\breplicas\x18\x02 \x01(\rR\breplicas\"\\\n" +
 	"\rRemoveService\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\"\"\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x127\n" +
+	"\x17continues_stack_removal\x18\xa0\x01 \x01(\bR\x15continuesStackRemoval\"\"\n" +
 	"\fPurgeService\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\"u\n" +
 	"\x0fRollbackService\x12\x12\n" +

@@ -730,6 +730,7 @@ func (m *DeployService) CloneVT() *DeployService {
 	r.ExpectedServiceId = m.ExpectedServiceId
 	r.ExpectedRevision = m.ExpectedRevision
 	r.RestoredRemovalNumber = m.RestoredRemovalNumber
+	r.AcceptsLosses = m.AcceptsLosses
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -765,6 +766,7 @@ func (m *RemoveService) CloneVT() *RemoveService {
 	}
 	r := new(RemoveService)
 	r.Name = m.Name
+	r.ContinuesStackRemoval = m.ContinuesStackRemoval
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -3414,6 +3416,9 @@ func (this *DeployService) EqualVT(that *DeployService) bool {
 	if this.RestoredRemovalNumber != that.RestoredRemovalNumber {
 		return false
 	}
+	if this.AcceptsLosses != that.AcceptsLosses {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -3453,6 +3458,9 @@ func (this *RemoveService) EqualVT(that *RemoveService) bool {
 		return false
 	}
 	if this.Name != that.Name {
+		return false
+	}
+	if this.ContinuesStackRemoval != that.ContinuesStackRemoval {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -6417,6 +6425,18 @@ func (m *DeployService) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.AcceptsLosses {
+		i--
+		if m.AcceptsLosses {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0x88
+	}
 	if m.RestoredRemovalNumber != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RestoredRemovalNumber))
 		i--
@@ -6535,6 +6555,18 @@ func (m *RemoveService) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ContinuesStackRemoval {
+		i--
+		if m.ContinuesStackRemoval {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0x80
 	}
 	if len(m.Name) > 0 {
 		i -= len(m.Name)
@@ -9711,6 +9743,9 @@ func (m *DeployService) SizeVT() (n int) {
 	if m.RestoredRemovalNumber != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.RestoredRemovalNumber))
 	}
+	if m.AcceptsLosses {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -9741,6 +9776,9 @@ func (m *RemoveService) SizeVT() (n int) {
 	l = len(m.Name)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.ContinuesStackRemoval {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -14127,6 +14165,26 @@ func (m *DeployService) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 161:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AcceptsLosses", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AcceptsLosses = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -14312,6 +14370,26 @@ func (m *RemoveService) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Name = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 160:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ContinuesStackRemoval", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ContinuesStackRemoval = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -2963,11 +2963,20 @@ type Tombstone struct {
 	Remover string `protobuf:"bytes,6,opt,name=remover,proto3" json:"remover,omitempty"`
 	// A later service or secret has the name, so a restore is rejected.
 	IsNameInUse bool `protobuf:"varint,7,opt,name=is_name_in_use,json=isNameInUse,proto3" json:"is_name_in_use,omitempty"`
-	// Exactly one of these two is set. service is the newest spec with the replica count, and secret has only the newest version.
+	// Exactly one of these two is set. service is the newest spec with the replica count, and secret has the newest version
+	// and, from feature level 6, those that the tombstones of services name.
 	Service *ServiceSpec `protobuf:"bytes,8,opt,name=service,proto3" json:"service,omitempty"`
 	Secret  *SecretInfo  `protobuf:"bytes,9,opt,name=secret,proto3" json:"secret,omitempty"`
 	// The service is a job whose schedule was suspended.
-	IsSuspended   bool `protobuf:"varint,10,opt,name=is_suspended,json=isSuspended,proto3" json:"is_suspended,omitempty"`
+	IsSuspended bool `protobuf:"varint,10,opt,name=is_suspended,json=isSuspended,proto3" json:"is_suspended,omitempty"`
+	// What the service had and a restore cannot return: secret versions, volumes and its virtual address. From feature level 6.
+	Missing []string `protobuf:"bytes,11,rep,name=missing,proto3" json:"missing,omitempty"`
+	// The services and secrets of the stack's last removal whose tombstones have expired, been displaced or been replaced.
+	// From feature level 6.
+	MissingStackMembers []string `protobuf:"bytes,12,rep,name=missing_stack_members,json=missingStackMembers,proto3" json:"missing_stack_members,omitempty"`
+	// How a restored service differs from a new deploy of its spec, or from the removed one, without a loss of data.
+	// From feature level 6.
+	Notices       []string `protobuf:"bytes,13,rep,name=notices,proto3" json:"notices,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3070,6 +3079,27 @@ func (x *Tombstone) GetIsSuspended() bool {
 		return x.IsSuspended
 	}
 	return false
+}
+
+func (x *Tombstone) GetMissing() []string {
+	if x != nil {
+		return x.Missing
+	}
+	return nil
+}
+
+func (x *Tombstone) GetMissingStackMembers() []string {
+	if x != nil {
+		return x.MissingStackMembers
+	}
+	return nil
+}
+
+func (x *Tombstone) GetNotices() []string {
+	if x != nil {
+		return x.Notices
+	}
+	return nil
 }
 
 // Event is an entry of the audit trail.
@@ -3849,7 +3879,7 @@ const file_api_query_proto_rawDesc = "" +
 	"\x0ekey_commitment\x18\x04 \x01(\fR\rkeyCommitment\x12.\n" +
 	"\x13recovery_sealed_key\x18\x05 \x01(\fR\x11recoverySealedKey\x12,\n" +
 	"\x12manager_set_hashes\x18\x06 \x03(\fR\x10managerSetHashes\x12&\n" +
-	"\x0fhas_void_shares\x18\a \x01(\bR\rhasVoidShares\"\xe9\x02\n" +
+	"\x0fhas_void_shares\x18\a \x01(\bR\rhasVoidShares\"\xd1\x03\n" +
 	"\tTombstone\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05stack\x18\x02 \x01(\tR\x05stack\x12%\n" +
@@ -3861,7 +3891,10 @@ const file_api_query_proto_rawDesc = "" +
 	"\aservice\x18\b \x01(\v2\x17.quorate.v1.ServiceSpecR\aservice\x12.\n" +
 	"\x06secret\x18\t \x01(\v2\x16.quorate.v1.SecretInfoR\x06secret\x12!\n" +
 	"\fis_suspended\x18\n" +
-	" \x01(\bR\visSuspended\"\xbd\x03\n" +
+	" \x01(\bR\visSuspended\x12\x18\n" +
+	"\amissing\x18\v \x03(\tR\amissing\x122\n" +
+	"\x15missing_stack_members\x18\f \x03(\tR\x13missingStackMembers\x12\x18\n" +
+	"\anotices\x18\r \x03(\tR\anotices\"\xbd\x03\n" +
 	"\x05Event\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x16\n" +
 	"\x06height\x18\x02 \x01(\x04R\x06height\x12\x17\n" +

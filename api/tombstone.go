@@ -3,6 +3,9 @@ package api
 // TombstonesFeatureLevel is the first feature level at which a removal leaves a Tombstone.
 const TombstonesFeatureLevel = 5
 
+// ExactRestoresFeatureLevel is the first feature level at which a restore returns what was removed, or names what is missing.
+const ExactRestoresFeatureLevel = 6
+
 // MakeRestore returns the operation that restores the service or the secret of x as it was.
 func (x *Tombstone) MakeRestore() *Operation {
 	if x.Secret != nil {

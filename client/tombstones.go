@@ -31,37 +31,22 @@ func (c *Client) readTombstones(ctx context.Context, query *api.Query) ([]*api.T
 	return result.GetTombstones(), err
 }
 
-// RestoreOptions modifies a restore.
-type RestoreOptions struct {
-	// RunsJobs restores the jobs without a schedule as they were, so that they run again.
-	RunsJobs bool
-}
-
-// RestorePlan is one command that undoes removals. It is rejected if a tombstone has changed since it was read.
-type RestorePlan struct {
-	Operations []*api.Operation
-	// Services and Secrets are the names that it restores.
-	Services, Secrets []string
-	// Notices says which jobs it does not restore as they were.
-	Notices []string
-}
-
 // RestoreService restores a removed service, and the removed secrets that it uses. It starts no run of a job.
 func (c *Client) RestoreService(ctx context.Context, name string) Outcome {
 	plan, err := c.PlanServiceRestore(ctx, RestoreOptions{}, name)
-	return c.executePlan(ctx, plan.GetOperations(), err)
+	return c.executeRestore(ctx, plan, err)
 }
 
 // RestoreStack executes the plan of PlanStackRestore. It starts no run of a job.
 func (c *Client) RestoreStack(ctx context.Context, name string) Outcome {
 	plan, err := c.PlanStackRestore(ctx, RestoreOptions{}, name)
-	return c.executePlan(ctx, plan.GetOperations(), err)
+	return c.executeRestore(ctx, plan, err)
 }
 
-// RestoreSecret restores the newest version of a removed secret.
+// RestoreSecret restores a removed secret.
 func (c *Client) RestoreSecret(ctx context.Context, name string) Outcome {
 	plan, err := c.PlanSecretRestore(ctx, name)
-	return c.executePlan(ctx, plan.GetOperations(), err)
+	return c.executeRestore(ctx, plan, err)
 }
 
 // executePlan sends operations, unless the reads for them have failed with planErr. The outcome is then a refusal, in whose error
@@ -73,12 +58,12 @@ func (c *Client) executePlan(ctx context.Context, operations []*api.Operation, p
 	return c.Execute(ctx, operations...)
 }
 
-// GetOperations returns the operations of p, which may be nil.
-func (p *RestorePlan) GetOperations() []*api.Operation {
-	if p == nil {
-		return nil
+// executeRestore is executePlan for a restore.
+func (c *Client) executeRestore(ctx context.Context, plan *RestorePlan, planErr error) Outcome {
+	if planErr != nil {
+		return newRefusedOutcome(planErr)
 	}
-	return p.Operations
+	return plan.Execute(func(operations []*api.Operation) Outcome { return c.Execute(ctx, operations...) })
 }
 
 // readEachTombstone returns the tombstones of names, each once, with queries of kind.
@@ -146,44 +131,15 @@ func (c *Client) PlanStackRestore(ctx context.Context, options RestoreOptions, n
 		return nil, &RejectedError{Code: api.ResultCode_RESULT_CODE_NOT_FOUND, Message: fmt.Sprintf(
 			"stack %.64q has no tombstones: it was not removed in the last 24 hours, or has been restored or purged", name)}
 	}
-	return buildRestorePlan(options, stack.Services, secrets, func(secret *api.Tombstone) bool { return slices.Contains(stack.Secrets, secret) })
-}
-
-// buildRestorePlan restores services, and those of secrets that isSelected accepts or that a restored service lacks.
-func buildRestorePlan(options RestoreOptions, services, secrets []*api.Tombstone, isSelected func(*api.Tombstone) bool) (*RestorePlan, error) {
-	plan, isUsed := &RestorePlan{}, map[string]bool{}
-	var deploys, suspensions []*api.Operation
-	for _, service := range services {
-		restore := service.MakeRestore()
-		switch spec := restore.GetDeployService().Spec; {
-		case service.IsSuspended:
-			plan.Notices = append(plan.Notices, fmt.Sprintf("the schedule of job %s is suspended, as it was: `quorate job resume %[1]s` continues it", service.Name))
-			suspensions = append(suspensions, &api.Operation{Kind: &api.Operation_SuspendJob{SuspendJob: &api.SuspendJob{Name: service.Name}}})
-		case !spec.Job || spec.Schedule != nil || options.RunsJobs:
-			// The deploy of a scheduled job starts no run.
-		case spec.Global:
-			plan.Notices = append(plan.Notices, fmt.Sprintf(
-				"the global job %s stays removed, because it would run at once: `quorate service restore --run-jobs %[1]s` runs it", service.Name))
-			continue
-		case spec.GetReplicas() > 0:
-			plan.Notices = append(plan.Notices, fmt.Sprintf(
-				"the job %s has 0 replicas, so that it does not run again: `quorate service scale %[1]s=%d` runs it", service.Name, spec.GetReplicas()))
-			spec.Replicas = new(uint32(0))
-		}
-		deploys, plan.Services = append(deploys, restore), append(plan.Services, service.Name)
-		for _, reference := range service.Service.GetTask().GetSecrets() {
-			isUsed[reference.Name] = true
-		}
+	var losses []string
+	for _, member := range stack.GetFirstRemoval().MissingStackMembers {
+		losses = append(losses, fmt.Sprintf("stack %s lacks %s, whose tombstone has expired or been displaced", name, member))
 	}
-	for _, secret := range secrets {
-		if isSelected(secret) || isUsed[secret.Name] && !secret.IsNameInUse {
-			plan.Operations, plan.Secrets = append(plan.Operations, secret.MakeRestore()), append(plan.Secrets, secret.Name)
-		}
+	isMember := map[*api.Tombstone]bool{}
+	for _, secret := range stack.Secrets {
+		isMember[secret] = true
 	}
-	if plan.Operations = slices.Concat(plan.Operations, deploys, suspensions); len(plan.Operations) == 0 && len(plan.Notices) > 0 {
-		return nil, &RejectedError{Code: api.ResultCode_RESULT_CODE_CONFLICT, Message: plan.Notices[0]}
-	}
-	return plan, nil
+	return buildRestorePlan(options, stack.Services, secrets, func(secret *api.Tombstone) bool { return isMember[secret] }, losses...)
 }
 
 // RemovedStack is the last removal of a stack: the services that the newest command has removed from it, and the secrets that

@@ -79,6 +79,8 @@ func (s currentRules) applyAdmittedOperation(request *request, operation *api.Op
 	}
 	target := definition.getTarget(operation)
 	previous, _, _ := s.Fleet().GetServiceValues(target)
+	// A restored service has been in its stack.
+	previousStack := cmp.Or(previous.GetStack(), getTombstoneStack(s.findRestoredTombstone(operation)))
 	if err := s.applyBoundedOperation(request, operation); err != nil {
 		return err
 	}
@@ -96,7 +98,7 @@ func (s currentRules) applyAdmittedOperation(request *request, operation *api.Op
 		request.scanCost += s.orchestrator.TakeScanCost()
 		admission.warnOfRejectedLabels(produced)
 	}
-	return admission.admitSpec(produced, previous.GetStack())
+	return admission.admitSpec(produced, previousStack)
 }
 
 // specAdmission checks the specs that one operation has produced in state.

@@ -21,6 +21,9 @@ const (
 	maxTombstoneBytes      = 64 << 20
 	tombstoneOverheadBytes = 1 << 10
 	tombstoneSweepRows     = 256
+	// The tombstone of a service names at most maxLostVolumes, and the row of a stack at most maxLostMembers.
+	maxLostVolumes = 4
+	maxLostMembers = 16
 
 	// volumesPerReplicaQuota is the number of volumes, and of copies, that a key may have for each replica of its quota.
 	volumesPerReplicaQuota = 64

@@ -40,6 +40,7 @@ type rules interface {
 	chargeWorkerRemoval(r *request, err error) error
 	finishCommands(parent *State, commands []*Command)
 	removeService(r *request, operation *api.RemoveService) error
+	restoreService(r *request, operation *api.DeployService, row *statepb.StoredTombstone) error
 
 	// The admission of specs.
 

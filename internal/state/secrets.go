@@ -35,6 +35,14 @@ func findVersionIndex(stored *statepb.Secret, version uint64) int {
 	return slices.IndexFunc(stored.GetVersions(), func(other *statepb.SecretVersion) bool { return other.Version == version })
 }
 
+// findDigestIndex returns the index of the version with digest in stored.Versions, or -1. It must have the number version, unless
+// ignoresNumber is set.
+func findDigestIndex(stored *statepb.Secret, version uint64, digest []byte, ignoresNumber bool) int {
+	return slices.IndexFunc(stored.GetVersions(), func(other *statepb.SecretVersion) bool {
+		return (ignoresNumber || other.Version == version) && bytes.Equal(other.Digest, digest)
+	})
+}
+
 // findShares returns the shares of version for the manager set with setHash, or nil.
 func findShares(version *statepb.SecretVersion, setHash certificate.Hash) *api.SecretShares {
 	for _, shares := range version.Shares {
@@ -131,16 +139,26 @@ func normalizeShares(shares *api.SecretShares, set *api.ManagerSet) (*api.Secret
 	return &api.SecretShares{Epoch: shares.Epoch, ManagerSetHash: shares.ManagerSetHash, SealedShares: shares.SealedShares}, nil
 }
 
-// partitionVersions splits versions into those that a task spec still uses and the others.
-func partitionVersions(name string, versions []*statepb.SecretVersion, isUsed func(name string, version uint64) bool) (used, unused []*statepb.SecretVersion) {
+// partitionVersions splits versions into those to keep beside a newer one and the others. It keeps those that a task spec still
+// uses and, as far as MaxSecretVersions leaves room, the newest that removed services name.
+func (c secretController) partitionVersions(
+	name string, versions []*statepb.SecretVersion, isUsed func(name string, version uint64) bool,
+) (used, unused []*statepb.SecretVersion) {
+	var named []*statepb.SecretVersion
 	for _, version := range versions {
-		if isUsed(name, version.Version) {
+		switch {
+		case isUsed(name, version.Version):
 			used = append(used, version)
-		} else {
+		case c.isNamedByTombstone(name, version):
+			named = append(named, version)
+		default:
 			unused = append(unused, version)
 		}
 	}
-	return used, unused
+	excessCount := min(len(named), max(0, len(used)+len(named)+1-MaxSecretVersions))
+	used = append(used, named[excessCount:]...)
+	slices.SortStableFunc(used, func(a, b *statepb.SecretVersion) int { return cmp.Compare(a.Version, b.Version) })
+	return used, append(unused, named[:excessCount]...)
 }
 
 func sumCiphertextBytes(versions []*statepb.SecretVersion) (total uint64) {
@@ -203,7 +221,7 @@ func (c secretController) putSecret(request *request, operation *api.PutSecret) 
 		// so it supersedes the versions of all.
 		isUsed = c.getStore().IsSecretVersionReferenced
 	}
-	used, unused := partitionVersions(name, existing.GetVersions(), isUsed)
+	used, unused := c.partitionVersions(name, existing.GetVersions(), isUsed)
 	if exists && len(labels) == 0 {
 		labels = existing.Labels
 	}
@@ -296,8 +314,9 @@ func (c secretController) reshareSecret(operation *api.ReshareSecret) error {
 	}
 	if operation.IsRemoved {
 		// The tombstone may have expired or been displaced after the client had listed it. It then needs no shares.
-		if stored := c.tombstones.findSecret(operation.Name); stored != nil && bytes.Equal(getNewestVersion(stored).Digest, operation.Digest) {
-			c.tombstones.replaceSecret(operation.Name, addShares(stored, 0, shares))
+		stored := c.tombstones.findSecret(operation.Name)
+		if index := findDigestIndex(stored, operation.Version, operation.Digest, c.IsBelowLevel6()); index >= 0 {
+			c.tombstones.replaceSecret(operation.Name, addShares(stored, index, shares))
 		}
 		return nil
 	}
@@ -372,7 +391,7 @@ func (c secretController) sweepSecrets() {
 	names, c.header.SecretCursor = listKeysFrom(c.secrets, c.header.SecretCursor, secretSweepRows)
 	for _, name := range names {
 		stored, _ := c.secrets.Get(name)
-		used, unused := partitionVersions(name, stored.Versions[:len(stored.Versions)-1], c.getStore().IsSecretVersionUsed)
+		used, unused := c.partitionVersions(name, stored.Versions[:len(stored.Versions)-1], c.getStore().IsSecretVersionUsed)
 		if len(unused) > 0 {
 			c.deletePayloads(name, unused)
 			c.secrets.Set(name, &statepb.Secret{

@@ -17,6 +17,8 @@ type tombstoneKind string
 const (
 	serviceTombstone tombstoneKind = "service"
 	secretTombstone  tombstoneKind = "secret"
+	// stackTombstone is the row that lists the lost tombstones of a stack. It lasts as long as the stack has others.
+	stackTombstone tombstoneKind = "stack"
 )
 
 func (k tombstoneKind) encodeKey(name string) string { return string(k) + "/" + name }
@@ -34,12 +36,19 @@ type tombstoneStore struct {
 	// prefixesByBytes has the entries of bytesByPrefix in the order of their values.
 	prefixesByBytes table.Map[string, string]
 	totalBytes      int64
+	// byStack is keyed by encodeMemberKey, and its values are removal numbers.
+	byStack table.Map[string, uint64]
+	// secretUses counts the services that name a secret version, by encodeSecretUseKey.
+	secretUses table.Map[string, int]
+	// mounts has the mounts of the services, by encodeMountKey.
+	mounts table.Map[string, removedMount]
 }
 
 func (t *tombstoneStore) fork() tombstoneStore {
 	return tombstoneStore{
 		rows: t.rows.Fork(), payloads: t.payloads.Fork(), byAge: t.byAge.Fork(), byPrefixAndAge: t.byPrefixAndAge.Fork(),
 		bytesByPrefix: t.bytesByPrefix.Fork(), prefixesByBytes: t.prefixesByBytes.Fork(), totalBytes: t.totalBytes,
+		byStack: t.byStack.Fork(), secretUses: t.secretUses.Fork(), mounts: t.mounts.Fork(),
 	}
 }
 
@@ -50,6 +59,7 @@ func encodeRankedKey(rank uint64, suffix string) string {
 
 // updateIndexes adds row to the derived fields, or takes it out of them.
 func (t *tombstoneStore) updateIndexes(key string, row *statepb.StoredTombstone, isAdded bool) {
+	t.indexDependencies(key, row, isAdded)
 	ageKey, addedBytes := encodeRankedKey(row.RemovalNumber, key), int64(row.ChargedBytes)
 	if prefixKey := row.Prefix + "\x00" + ageKey; isAdded {
 		t.byAge.Set(ageKey, key)
@@ -70,15 +80,16 @@ func (t *tombstoneStore) updateIndexes(key string, row *statepb.StoredTombstone,
 	t.prefixesByBytes.Set(encodeRankedKey(uint64(prefixBytes), row.Prefix), row.Prefix)
 }
 
-// insert stores row instead of any earlier tombstone of name, and sets its ChargedBytes. payload is nil for a service.
-func (t *tombstoneStore) insert(kind tombstoneKind, name string, row *statepb.StoredTombstone, payload *api.SecretPayload) {
+// insert stores row instead of any earlier tombstone of name, and sets its ChargedBytes. payloads are those of its secret's versions.
+func (t *tombstoneStore) insert(kind tombstoneKind, name string, row *statepb.StoredTombstone, payloads []*api.SecretPayload) {
 	key := kind.encodeKey(name)
 	t.delete(key)
-	row.ChargedBytes = uint32(tombstoneOverheadBytes + row.SizeVT() + payload.SizeVT())
-	t.rows.Set(key, row)
-	if payload != nil {
-		t.payloads.Set(encodePayloadKey(name, getNewestVersion(row.Secret).Version), payload)
+	row.ChargedBytes = uint32(tombstoneOverheadBytes + row.SizeVT())
+	for index, payload := range payloads {
+		row.ChargedBytes += uint32(payload.SizeVT())
+		t.payloads.Set(encodePayloadKey(name, row.Secret.Versions[index].Version), payload)
 	}
+	t.rows.Set(key, row)
 	t.updateIndexes(key, row, true)
 }
 
@@ -88,11 +99,14 @@ func (t *tombstoneStore) delete(key string) {
 	if !found {
 		return
 	}
-	if name, isSecret := strings.CutPrefix(key, secretTombstone.encodeKey("")); isSecret {
-		t.payloads.Delete(encodePayloadKey(name, getNewestVersion(row.Secret).Version))
+	for _, version := range row.Secret.GetVersions() {
+		t.payloads.Delete(encodePayloadKey(strings.TrimPrefix(key, secretTombstone.encodeKey("")), version.Version))
 	}
 	t.rows.Delete(key)
 	t.updateIndexes(key, row, false)
+	if stack := getTombstoneStack(row); t.rows.Has(stackTombstone.encodeKey(stack)) && !t.hasMembers(stack) {
+		t.rows.Delete(stackTombstone.encodeKey(stack))
+	}
 }
 
 // findSecret returns the secret in the tombstone of name, or nil.
@@ -121,9 +135,9 @@ func (t *tombstoneStore) replaceSecret(name string, stored *statepb.Secret) {
 	})
 }
 
-// sweep deletes the tombstones that have expired at timeMs. Above maxTombstoneBytes it deletes the oldest of the prefix with
-// the most bytes, so a key displaces only the tombstones of prefixes that have more than its own. The block has added addedCount.
-func (t *tombstoneStore) sweep(timeMs int64, addedCount int) {
+// sweep passes to discard the keys of the tombstones that have expired at timeMs. Above maxTombstoneBytes it passes the oldest of the
+// prefix with the most bytes, so a key displaces only the tombstones of prefixes that have more than its own. The block has added addedCount.
+func (t *tombstoneStore) sweep(timeMs int64, addedCount int, discard func(key string)) {
 	for range tombstoneSweepRows + 2*max(addedCount, 0) {
 		_, key, found := t.byAge.Min()
 		if !found {
@@ -136,26 +150,32 @@ func (t *tombstoneStore) sweep(timeMs int64, addedCount int) {
 			_, largestPrefix, _ := t.prefixesByBytes.Max()
 			_, key, _ = t.byPrefixAndAge.Seek(largestPrefix + "\x00")
 		}
-		t.delete(key)
+		discard(key)
 	}
 }
 
 // rebuildIndexes validates the tables of a snapshot, and computes the derived fields.
 func (t *tombstoneStore) rebuildIndexes() error {
-	secretCount := 0
+	payloadCount := 0
 	for key, row := range t.rows.All() {
+		if strings.HasPrefix(key, stackTombstone.encodeKey("")) && row.Service == nil && row.Secret == nil {
+			continue
+		}
 		isValid := row.Secret == nil && row.Service != nil && key == serviceTombstone.encodeKey(row.Service.Name)
 		if name, isSecret := strings.CutPrefix(key, secretTombstone.encodeKey("")); isSecret {
-			secretCount++
-			isValid = row.Service == nil && len(row.Secret.GetVersions()) == 1 && t.payloads.Has(encodePayloadKey(name, getNewestVersion(row.Secret).Version))
+			isValid = row.Service == nil && len(row.Secret.GetVersions()) > 0
+			for _, version := range row.Secret.GetVersions() {
+				payloadCount++
+				isValid = isValid && t.payloads.Has(encodePayloadKey(name, version.Version))
+			}
 		}
 		if !isValid || row.ChargedBytes < tombstoneOverheadBytes {
 			return stable.Errorf("the tombstone %.160q is malformed", key)
 		}
 		t.updateIndexes(key, row, true)
 	}
-	if t.payloads.Len() != secretCount {
-		return fmt.Errorf("the tombstones have %d payloads, expected %d", t.payloads.Len(), secretCount)
+	if t.payloads.Len() != payloadCount {
+		return fmt.Errorf("the tombstones have %d payloads, expected %d", t.payloads.Len(), payloadCount)
 	}
 	return nil
 }

@@ -16,21 +16,22 @@ func addRestoreOperation(definitions []operationDefinition[*api.Operation]) []op
 	index := slices.IndexFunc(definitions, func(definition operationDefinition[*api.Operation]) bool {
 		return definition.action == "service.deploy"
 	})
-	restore, deploy := definitions[index], definitions[index].apply
+	restore := definitions[index]
 	restore.action, restore.featureLevel = "service.restore", api.TombstonesFeatureLevel
 	restore.matches = func(operation *api.Operation) bool {
 		return operation.GetDeployService().GetRestoredRemovalNumber() != 0
 	}
 	restore.apply = func(s *State, r *request, operation *api.Operation) error {
 		name, requested := getTarget(operation), operation.GetDeployService()
-		if _, err := s.findRestorableTombstone(serviceTombstone, name, requested.RestoredRemovalNumber); err != nil {
+		row, err := s.findRestorableTombstone(serviceTombstone, name, requested.RestoredRemovalNumber)
+		if err != nil {
 			return err
 		}
 		// The deploy would make a guest whose share was deleted a full member.
 		if err := s.checkShares(requested.GetSpec()); err != nil {
 			return err
 		}
-		if err := deploy(s, r, operation); err != nil {
+		if err := s.getRules().restoreService(r, requested, row); err != nil {
 			return err
 		}
 		s.tombstones.delete(serviceTombstone.encodeKey(name))
@@ -67,14 +68,17 @@ func defineTombstoneOperations() []operationDefinition[*api.Operation] {
 	}
 }
 
-// addTombstone completes and stores row, which the operation in execution leaves of name.
+// addTombstone completes and stores row, which the operation in execution leaves of name. row may have a removal number already.
 func (c *clusterContext) addTombstone(
-	tombstones *tombstoneStore, r *request, kind tombstoneKind, name string, row *statepb.StoredTombstone, payload *api.SecretPayload,
+	tombstones *tombstoneStore, r *request, kind tombstoneKind, name string, row *statepb.StoredTombstone, payloads []*api.SecretPayload,
 ) {
 	// Unlike the height, the command count continues after the restore of a backup.
-	row.RemovalNumber, row.RemovedAtMs = c.header.CommandCount+1, c.header.TimeMs
+	row.RemovalNumber, row.RemovedAtMs = cmp.Or(row.RemovalNumber, c.header.CommandCount+1), c.header.TimeMs
 	row.Remover, row.Prefix = r.signer.name, r.signer.operator.GetServicePrefix()
-	tombstones.insert(kind, name, row, payload)
+	if !c.IsBelowLevel6() {
+		tombstones.prepareStacks(kind.encodeKey(name), row)
+	}
+	tombstones.insert(kind, name, row, payloads)
 	r.scanCost += int(row.ChargedBytes >> 10)
 }
 
@@ -84,6 +88,12 @@ func (s currentRules) removeService(r *request, operation *api.RemoveService) er
 		return s.orchestrator.RemoveService(r.command.ID, operation)
 	}
 	row := &statepb.StoredTombstone{Service: service.Config.Spec, Replicas: service.Replicas, IsSuspended: service.IsScheduled() && service.Job.Status.IsSuspended}
+	if !s.IsBelowLevel6() {
+		row.ServiceId, row.AddressIndex = service.ID, service.GetAddressIndex()
+	}
+	if operation.ContinuesStackRemoval {
+		row.RemovalNumber = s.tombstones.getLastRemovalNumber(row.Service.Stack)
+	}
 	if err := s.orchestrator.RemoveService(r.command.ID, operation); err != nil {
 		return err
 	}
@@ -91,12 +101,17 @@ func (s currentRules) removeService(r *request, operation *api.RemoveService) er
 	return nil
 }
 
-// addSecretTombstone keeps the newest version of stored, whose payloads must still exist.
+// addSecretTombstone keeps the newest version of stored, and those that removed services name. Their payloads must still exist.
 func (c secretController) addSecretTombstone(r *request, name string, stored *statepb.Secret) {
-	newest := getNewestVersion(stored)
-	payload, _ := c.payloads.Get(encodePayloadKey(name, newest.Version))
-	kept := &statepb.Secret{Labels: stored.Labels, CreatedAtMs: stored.CreatedAtMs, UpdatedAtMs: stored.UpdatedAtMs, Versions: []*statepb.SecretVersion{newest}}
-	c.addTombstone(c.tombstones, r, secretTombstone, name, &statepb.StoredTombstone{Secret: kept}, payload)
+	kept := &statepb.Secret{Labels: stored.Labels, CreatedAtMs: stored.CreatedAtMs, UpdatedAtMs: stored.UpdatedAtMs}
+	var payloads []*api.SecretPayload
+	for _, version := range stored.Versions {
+		if version == getNewestVersion(stored) || c.isNamedByTombstone(name, version) {
+			payload, _ := c.payloads.Get(encodePayloadKey(name, version.Version))
+			kept.Versions, payloads = append(kept.Versions, version), append(payloads, payload)
+		}
+	}
+	c.addTombstone(c.tombstones, r, secretTombstone, name, &statepb.StoredTombstone{Secret: kept}, payloads)
 }
 
 func (s *State) isNameInUse(kind tombstoneKind, name string) bool {
@@ -139,13 +154,15 @@ func (s *State) restoreSecret(r *request, operation *api.RestoreSecret) error {
 	}
 	stored := row.Secret
 	totalBytes := s.header.SecretBytes + sumCiphertextBytes(stored.Versions) + s.getContextRules().measureLabelBytes(stored.Labels)
-	stackErr := s.getAuthority(r.signer.operator).checkStack(api.GetLabel(stored.Labels, api.StackLabel), "")
+	stackErr := s.getAuthority(r.signer.operator).checkStack(getTombstoneStack(row), getTombstoneStack(s.findRestoredTombstone(r.operations[r.operationIndex])))
 	if err := cmp.Or(stackErr, s.getSecrets().checkClusterQuota(true, totalBytes)); err != nil {
 		return err
 	}
-	payloadKey := encodePayloadKey(name, getNewestVersion(stored).Version)
-	payload, _ := s.tombstones.payloads.Get(payloadKey)
-	s.payloads.Set(payloadKey, payload)
+	for _, version := range stored.Versions {
+		payloadKey := encodePayloadKey(name, version.Version)
+		payload, _ := s.tombstones.payloads.Get(payloadKey)
+		s.payloads.Set(payloadKey, payload)
+	}
 	s.secrets.Set(name, stored)
 	s.header.SecretBytes = totalBytes
 	s.tombstones.delete(secretTombstone.encodeKey(name))
@@ -160,10 +177,24 @@ func (s *State) purgeTombstone(kind tombstoneKind, name string) error {
 }
 
 func getTombstoneStack(row *statepb.StoredTombstone) string {
-	return cmp.Or(row.Service.GetStack(), api.GetLabel(row.Secret.GetLabels(), api.StackLabel))
+	return cmp.Or(row.GetService().GetStack(), api.GetLabel(row.GetSecret().GetLabels(), api.StackLabel))
 }
 
-func (s *State) describeTombstone(kind tombstoneKind, name string, row *statepb.StoredTombstone) *api.Tombstone {
+// findRestoredTombstone returns the tombstone that operation restores, or nil. Below feature level 6, a restore has no rights that a
+// new service or secret lacks, so the result is always nil.
+func (s *State) findRestoredTombstone(operation *api.Operation) *statepb.StoredTombstone {
+	kind := serviceTombstone
+	if operation.GetRestoreSecret() != nil {
+		kind = secretTombstone
+	}
+	if s.IsBelowLevel6() || kind == serviceTombstone && operation.GetDeployService().GetRestoredRemovalNumber() == 0 {
+		return nil
+	}
+	row, _ := s.tombstones.rows.Get(kind.encodeKey(getTarget(operation)))
+	return row
+}
+
+func (s *State) describeTombstone(reader authority, kind tombstoneKind, name string, row *statepb.StoredTombstone) *api.Tombstone {
 	tombstone := &api.Tombstone{
 		Name: name, Stack: getTombstoneStack(row), RemovalNumber: row.RemovalNumber, RemovedAtMs: row.RemovedAtMs,
 		ExpiresAtMs: row.RemovedAtMs + tombstoneLifetimeMs, Remover: row.Remover, IsNameInUse: s.isNameInUse(kind, name), IsSuspended: row.IsSuspended,
@@ -172,6 +203,10 @@ func (s *State) describeTombstone(kind tombstoneKind, name string, row *statepb.
 		tombstone.Secret = describeSecret(name, row.Secret, &s.tombstones.payloads)
 	} else if tombstone.Service = row.Service.CloneVT(); !row.Service.Global {
 		tombstone.Service.Replicas = new(row.Replicas)
+	}
+	if !s.IsBelowLevel6() {
+		tombstone.MissingStackMembers = s.tombstones.listLostMembers(tombstone.Stack, reader.scope)
+		tombstone.Missing, tombstone.Notices = s.listMissing(row, s.findRestorableSecret), s.listRestoreNotices(row)
 	}
 	return tombstone
 }
@@ -188,7 +223,7 @@ func (s *State) queryTombstones(reader authority, query *api.Query, result *api.
 		}
 		row, err := s.findTombstone(kind, selectedName)
 		if err == nil {
-			result.Tombstones = []*api.Tombstone{s.describeTombstone(kind, selectedName, row)}
+			result.Tombstones = []*api.Tombstone{s.describeTombstone(reader, kind, selectedName, row)}
 		}
 		return err
 	}
@@ -200,7 +235,7 @@ func (s *State) queryTombstones(reader authority, query *api.Query, result *api.
 				return
 			}
 			isSelected := reader.scope.Covers(name) && (query.Stack == "" || query.Stack == getTombstoneStack(row))
-			if isSelected && !yield(name, s.describeTombstone(kind, name, row)) {
+			if isSelected && !yield(name, s.describeTombstone(reader, kind, name, row)) {
 				return
 			}
 		}

@@ -32,9 +32,7 @@ func defineVolumeOperations() []operationDefinition[*api.Operation] {
 			authorize: func(signer authority, removal *api.RemoveVolume) error {
 				return signer.checkVolumeName(removal.GetVolume())
 			},
-			apply: func(s *State, r *request, removal *api.RemoveVolume) error {
-				return s.chargeScanCost(r, s.orchestrator.RemoveVolume(removal))
-			},
+			apply:     (*State).removeVolume,
 			summarize: func(removal *api.RemoveVolume) string { return summarizeInstance(removal.Instance, removal.CopyId) },
 		}),
 		defineOperation((*api.Operation).GetMoveVolume, operationDefinition[*api.MoveVolume]{
@@ -143,7 +141,10 @@ func (s currentRules) admitVolumes(before *State, request *request) error {
 	var changes []orchestrator.ServiceChange
 	for _, operation := range request.operations {
 		if operation.GetDeployService() != nil || operation.GetRollbackService() != nil || operation.GetScaleService() != nil {
-			changes = append(changes, orchestrator.ServiceChange{Name: getTarget(operation), IsDeploy: operation.GetDeployService() != nil})
+			row := before.findRestoredTombstone(operation)
+			changes = append(changes, orchestrator.ServiceChange{
+				Name: getTarget(operation), IsDeploy: operation.GetDeployService() != nil, IsRestore: row != nil, RemovedID: row.GetServiceId(),
+			})
 		}
 	}
 	signer := s.getAuthority(request.signer.operator)

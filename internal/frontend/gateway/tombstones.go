@@ -12,6 +12,7 @@ import (
 const (
 	purgeParameter   = "purge"
 	runJobsParameter = "run_jobs"
+	lossesParameter  = "accept_losses"
 )
 
 func (g *gateway) listTombstoneReadRoutes() []route {
@@ -41,13 +42,16 @@ func (g *gateway) listRestoreRoutes() []route {
 			},
 		}
 	}
-	jobSwitches := map[string]string{runJobsParameter: "Restore jobs as they were, so that they run again."}
+	serviceSwitches := map[string]string{
+		runJobsParameter: "Restore jobs as they were, so that they run again.",
+		lossesParameter:  "Restore what remains, if a secret's value, a volume or a part of the stack is gone.",
+	}
 	return []route{
-		newRoute("services", "restoreService", "Undo the removal of a service, and of the secrets that it uses", jobSwitches,
+		newRoute("services", "restoreService", "Undo the removal of a service, and of the secrets that it uses", serviceSwitches,
 			func(ctx context.Context, options client.RestoreOptions, name string) (*client.RestorePlan, error) {
 				return g.Client.PlanServiceRestore(ctx, options, name)
 			}),
-		newRoute("stacks", "restoreStack", "Undo the removal of a stack", jobSwitches, g.Client.PlanStackRestore),
+		newRoute("stacks", "restoreStack", "Undo the removal of a stack", serviceSwitches, g.Client.PlanStackRestore),
 		newRoute("secrets", "restoreSecret", "Undo the removal of a secret", nil,
 			func(ctx context.Context, _ client.RestoreOptions, name string) (*client.RestorePlan, error) {
 				return g.Client.PlanSecretRestore(ctx, name)
@@ -68,11 +72,15 @@ func (g *gateway) restore(ctx context.Context, request *http.Request, planRestor
 	if err != nil {
 		return nil, err
 	}
-	plan, err := planRestore(ctx, client.RestoreOptions{RunsJobs: runsJobs}, request.PathValue("name"))
+	acceptsLosses, err := parseSwitch(request, lossesParameter)
 	if err != nil {
 		return nil, err
 	}
-	outcome := g.executeOperation(ctx, nil, plan.Operations...)
+	plan, err := planRestore(ctx, client.RestoreOptions{RunsJobs: runsJobs, AcceptsLosses: acceptsLosses}, request.PathValue("name"))
+	if err != nil {
+		return nil, err
+	}
+	outcome := plan.Execute(func(operations []*api.Operation) client.Outcome { return g.executeOperation(ctx, nil, operations...) })
 	if outcome.Err != nil {
 		return reportOutcome(outcome)
 	}

@@ -37,12 +37,17 @@ type ServiceChange struct {
 	Name string
 	// IsDeploy is set for a deploy. The services that one command deploys may write a volume together.
 	IsDeploy bool
+	// IsRestore is set for the deploy of a tombstone's spec. RemovedID is the ID that the service had, if that is known.
+	IsRestore bool
+	RemovedID uint64
 }
 
 // changedService is a service with volumes, and its state before the command.
 type changedService struct {
 	*store.Service
-	isDeploy bool
+	isDeploy, isRestore bool
+	// removedID is ServiceChange.RemovedID.
+	removedID uint64
 	// previous is nil for a new service.
 	previous         *store.ParsedRevision
 	previousReplicas uint32
@@ -108,7 +113,7 @@ func (o objectRules) admitChanges(before *store.Store, changes []ServiceChange, 
 	var services []changedService
 	for _, change := range changes {
 		if s := o.store.LookUpService(change.Name); s != nil && len(s.Config.Bindings) > 0 {
-			changed := changedService{Service: s, isDeploy: change.IsDeploy}
+			changed := changedService{Service: s, isDeploy: change.IsDeploy, isRestore: change.IsRestore, removedID: change.RemovedID}
 			if previous := before.FindService(s.ID); previous != nil {
 				changed.previous, changed.previousReplicas = previous.Config.ParsedRevision, previous.Replicas
 			}
@@ -225,7 +230,7 @@ func (a *volumeAdmission) checkKeys(s changedService) error {
 		err := a.charge(len(previous) + len(s.Config.Bindings))
 		if slices.ContainsFunc(previous, func(earlier store.Binding) bool { return earlier.Pattern == b.Pattern }) {
 			err = cmp.Or(err, checkOmittedInstance(s, b, previous))
-		} else if b.Mount.GetVolume() == "" {
+		} else if b.Mount.GetVolume() == "" && !s.isRestore {
 			err = cmp.Or(err, a.checkGainedVolume(s, b, previous))
 		}
 		for _, other := range s.Config.Bindings[:index] {
@@ -273,6 +278,10 @@ func (a *volumeAdmission) checkGainedVolume(s changedService, b *store.Binding, 
 			return reject(earlier.Pattern, "it has stated so far")
 		}
 	}
+	if !s.isDeploy && !a.store.IsBelowLevel6() && a.before.Catalog.FindVolume(b.GetVolumeName(1)) != nil {
+		// A rollback takes no key, and its target has used that volume.
+		return nil
+	}
 	for slot := uint32(1); slot == 1 || b.IsPerSlot && slot <= s.Replicas && a.before.Catalog.HasAliases(); slot++ {
 		if err := a.charge(mountCheckCost); err != nil {
 			return err
@@ -316,7 +325,7 @@ func (a *volumeAdmission) registerVolumes(s changedService) error {
 			first, last = firstSlot, s.Replicas
 		}
 		for slot := first; slot <= last; slot++ {
-			if err := cmp.Or(a.registerVolume(s.Service, b, slot), a.charge(mountCheckCost)); err != nil {
+			if err := cmp.Or(a.registerVolume(s, b, slot), a.charge(mountCheckCost)); err != nil {
 				return err
 			}
 		}
@@ -324,8 +333,20 @@ func (a *volumeAdmission) registerVolumes(s changedService) error {
 	return nil
 }
 
-func (a *volumeAdmission) registerVolume(s *store.Service, b *store.Binding, slot uint32) error {
-	v := a.store.Catalog.FindVolume(b.GetVolumeName(slot))
+// inheritWriter gives the restored service s the place of the removed one in the writer set of v, and returns the volume.
+func (a *volumeAdmission) inheritWriter(s changedService, v *store.VolumeObject) *store.VolumeObject {
+	if v == nil || s.removedID == 0 || len(v.WriterServiceIds) == 1 || !v.HasWriter(s.removedID) {
+		return v
+	}
+	next := v.CloneRecord()
+	next.WriterServiceIds = append(slices.DeleteFunc(slices.Clone(v.WriterServiceIds), func(id uint64) bool { return id == s.removedID }), s.ID)
+	slices.Sort(next.WriterServiceIds)
+	a.cost += registrationCost
+	return a.store.WriteVolume(next)
+}
+
+func (a *volumeAdmission) registerVolume(changed changedService, b *store.Binding, slot uint32) error {
+	s, v := changed.Service, a.inheritWriter(changed, a.store.Catalog.FindVolume(b.GetVolumeName(slot)))
 	if v == nil {
 		return a.createVolume(s, b, slot)
 	}
@@ -360,7 +381,7 @@ func (a *volumeAdmission) registerVolume(s *store.Service, b *store.Binding, slo
 	}
 	if next.Users = append(next.Users, &statepb.VolumeUser{ServiceId: s.ID, Slot: b.GetUserSlot(slot)}); len(next.Users) > 1 {
 		a.markTouched(v.Id)
-	} else if b.IsWriter {
+	} else if b.IsWriter && !(changed.isRestore && v.HasWriter(s.ID)) {
 		next.WriterServiceIds = []uint64{s.ID}
 	}
 	a.store.WriteVolume(next)

@@ -209,7 +209,7 @@ func (q *Reader) encodeSwarmService(s *store.Service, networks []string, labels 
 		Id: s.ID, Name: s.GetName(), Stack: serviceSpec.GetStack(), Labels: labels, IsGlobal: s.IsGlobal(), IsJob: serviceSpec.GetJob(),
 		Replicas: s.Replicas, Image: serviceSpec.GetTask().GetImage(), Hostname: serviceSpec.GetTask().GetContainer().GetHostname(),
 		Ports: serviceSpec.GetTask().GetPorts(), Networks: networks,
-		VirtualAddress: directory.GetServiceAddress(q.store.Network.GetAddressRange(), s.ID),
+		VirtualAddress: directory.GetServiceAddress(q.store.Network.GetAddressRange(), s.GetDirectoryID()),
 	}
 	described.GuestNetworks = slices.DeleteFunc(slices.Clone(networks), func(network string) bool { return !spec.IsGuestOf(serviceSpec.GetTask(), network) })
 	described.RolloutState, _ = s.DescribeRollout()

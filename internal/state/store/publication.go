@@ -46,14 +46,14 @@ func (st *Store) PublishService(s *Service) {
 	hasSameLeaves := slices.EqualFunc(entries, p.entries, func(a, b directoryEntry) bool { return a.key == b.key && slices.Equal(a.names, b.names) })
 	if !hasSameLeaves {
 		for _, entry := range p.entries {
-			st.Trees.deleteEndpoints(s.ID, &entry)
+			st.Trees.deleteEndpoints(s.GetDirectoryID(), &entry)
 		}
 	}
 	for index, entry := range entries {
 		if !hasSameLeaves {
-			st.Trees.writeEndpoints(s.ID, &entry, &endpointGroups{})
+			st.Trees.writeEndpoints(s.GetDirectoryID(), &entry, &endpointGroups{})
 		} else if previous := p.entries[index].endpoints; previous != entry.endpoints {
-			st.Trees.writeEndpoints(s.ID, &entry, &previous)
+			st.Trees.writeEndpoints(s.GetDirectoryID(), &entry, &previous)
 		}
 	}
 	p.entries, p.prepared, p.config, p.hasChanged = entries, nil, config, false
@@ -81,7 +81,7 @@ func (st currentRules) listDirectoryEntries(s *Service) (entries []directoryEntr
 	if len(all)+len(current) == 0 {
 		return nil
 	}
-	ownKey := directory.EncodeID(s.ID)
+	ownKey := directory.EncodeID(s.GetDirectoryID())
 	names, largestCount := st.listCandidateNames(s), 0
 	byName := make([]endpointGroups, len(names))
 	for index, name := range names {
@@ -95,10 +95,10 @@ func (st currentRules) listDirectoryEntries(s *Service) (entries []directoryEntr
 		case !isCurrent && endpoints.countEndpoints() == 0:
 			continue
 		case !isCurrent && !name.IsNetwork():
-			key = directory.EncodeRetainedPortKey(s.ID)
+			key = directory.EncodeRetainedPortKey(s.GetDirectoryID())
 		case name.IsNetwork() && endpoints.countEndpoints() < largestCount:
 			// A worker of feature level 3 has one list of endpoints for a service, which this part must not replace.
-			key = directory.EncodeGroupKey(s.ID, servingClass)
+			key = directory.EncodeGroupKey(s.GetDirectoryID(), servingClass)
 		}
 		index := slices.IndexFunc(entries, func(entry directoryEntry) bool { return entry.key == key && entry.endpoints == endpoints })
 		if index < 0 {

@@ -187,7 +187,7 @@ func (records *ServiceRecords) Fill(s *Service) *statepb.ServiceRecord {
 		OfflineRestartCursor: s.OfflineRestartCursor, RegionLosses: s.RegionLosses, Job: s.Job, RemovedReplicas: s.RemovedReplicas,
 		FailureEventSeverity: uint32(s.FailureEvent.Severity), FailureEventExpiryClockMs: s.FailureEvent.ExpiryClockMs,
 		CreationCommandId: s.CreationCommandID, PredecessorServiceId: s.PredecessorServiceID, InterruptedReplicas: s.InterruptedReplicas,
-		CountChange: s.CountChange, PreemptionClockMs: s.PreemptionClockMs, LacksVictims: s.LacksVictims,
+		AddressIndex: s.addressIndex, CountChange: s.CountChange, PreemptionClockMs: s.PreemptionClockMs, LacksVictims: s.LacksVictims,
 	}
 	for _, step := range s.Resizes {
 		records.service.Resizes = append(records.service.Resizes, &statepb.ResizeRecord{Target: step.Target, Cause: step.Cause})
@@ -202,7 +202,7 @@ func (st *Store) LoadServiceRecord(s *Service, record *statepb.ServiceRecord) {
 	s.Proven, s.FallbackReplicas, s.CreationCommandID = record.GetProven(), record.FallbackReplicas, record.GetCreationCommandId()
 	s.PredecessorServiceID, s.InterruptedReplicas = record.GetPredecessorServiceId(), record.GetInterruptedReplicas()
 	s.CountChange, s.Job, s.RemovedReplicas = record.GetCountChange(), record.GetJob(), record.GetRemovedReplicas()
-	s.PreemptionClockMs, s.LacksVictims = record.GetPreemptionClockMs(), record.GetLacksVictims()
+	s.PreemptionClockMs, s.LacksVictims, s.addressIndex = record.GetPreemptionClockMs(), record.GetLacksVictims(), record.AddressIndex
 	s.OfflineRestartCursor, s.RegionLosses = record.GetOfflineRestartCursor(), record.GetRegionLosses()
 	s.FailureEvent = FailureEvent{Severity: FailureSeverity(record.GetFailureEventSeverity()), ExpiryClockMs: record.GetFailureEventExpiryClockMs()}
 	for _, step := range record.GetResizes() {

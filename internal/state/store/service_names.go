@@ -62,6 +62,7 @@ func (st *Store) IndexName(s *Service, present bool) {
 	} else {
 		names.Delete(key)
 	}
+	st.indexAddress(s, present)
 	st.GlobalServices = st.GlobalServices.With(s.GetIndex(), present && !s.Removed && s.IsGlobal())
 }
 

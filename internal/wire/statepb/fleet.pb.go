@@ -1986,6 +1986,8 @@ type ServiceRecord struct {
 	LacksVictims      bool  `protobuf:"varint,141,opt,name=lacks_victims,json=lacksVictims,proto3" json:"lacks_victims,omitempty"`
 	// From feature level 5.
 	Job *JobRecord `protobuf:"bytes,210,opt,name=job,proto3" json:"job,omitempty"`
+	// The index of the virtual address, unless that is the service's own index. From feature level 6.
+	AddressIndex *uint32 `protobuf:"varint,160,opt,name=address_index,json=addressIndex,proto3,oneof" json:"address_index,omitempty"`
 	// The outcomes of the replicas of a job that scale-downs have removed, as store.RemovedReplicas encodes them. From feature level 6.
 	RemovedReplicas []uint32 `protobuf:"varint,211,rep,packed,name=removed_replicas,json=removedReplicas,proto3" json:"removed_replicas,omitempty"`
 	unknownFields   protoimpl.UnknownFields
@@ -2202,6 +2204,13 @@ func (x *ServiceRecord) GetJob() *JobRecord {
 		return x.Job
 	}
 	return nil
+}
+
+func (x *ServiceRecord) GetAddressIndex() uint32 {
+	if x != nil && x.AddressIndex != nil {
+		return *x.AddressIndex
+	}
+	return 0
 }
 
 func (x *ServiceRecord) GetRemovedReplicas() []uint32 {
@@ -3094,7 +3103,7 @@ const file_internal_wire_statepb_fleet_proto_rawDesc = "" +
 	"\x11consecutive_exits\x18\x04 \x01(\rR\x10consecutiveExits\x12!\n" +
 	"\fexit_rollout\x18\x05 \x01(\rR\vexitRollout\x12\x16\n" +
 	"\x06failed\x18\x06 \x01(\bR\x06failed\x12%\n" +
-	"\x0efailed_workers\x18\a \x03(\rR\rfailedWorkers\"\xad\t\n" +
+	"\x0efailed_workers\x18\a \x03(\rR\rfailedWorkers\"\xea\t\n" +
 	"\rServiceRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x1a\n" +
@@ -3122,9 +3131,11 @@ const file_internal_wire_statepb_fleet_proto_rawDesc = "" +
 	"\fcount_change\x18\x1e \x01(\v2\x1d.quorate.v1.CountChangeRecordR\vcountChange\x12/\n" +
 	"\x13preemption_clock_ms\x18\x8c\x01 \x01(\x03R\x11preemptionClockMs\x12$\n" +
 	"\rlacks_victims\x18\x8d\x01 \x01(\bR\flacksVictims\x12(\n" +
-	"\x03job\x18\xd2\x01 \x01(\v2\x15.quorate.v1.JobRecordR\x03job\x12*\n" +
+	"\x03job\x18\xd2\x01 \x01(\v2\x15.quorate.v1.JobRecordR\x03job\x12)\n" +
+	"\raddress_index\x18\xa0\x01 \x01(\rH\x01R\faddressIndex\x88\x01\x01\x12*\n" +
 	"\x10removed_replicas\x18\xd3\x01 \x03(\rR\x0fremovedReplicasB\x14\n" +
-	"\x12_fallback_replicas\"\x8f\x02\n" +
+	"\x12_fallback_replicasB\x10\n" +
+	"\x0e_address_index\"\x8f\x02\n" +
 	"\tJobRecord\x12-\n" +
 	"\x06status\x18\x01 \x01(\v2\x15.quorate.v1.JobStatusR\x06status\x12\x1a\n" +
 	"\breplicas\x18\x02 \x01(\rR\breplicas\x12'\n" +

@@ -533,6 +533,10 @@ func (m *ServiceRecord) CloneVT() *ServiceRecord {
 		copy(tmpBytes, rhs)
 		r.CreationCommandId = tmpBytes
 	}
+	if rhs := m.AddressIndex; rhs != nil {
+		tmpVal := *rhs
+		r.AddressIndex = &tmpVal
+	}
 	if rhs := m.RemovedReplicas; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
@@ -1617,6 +1621,9 @@ func (this *ServiceRecord) EqualVT(that *ServiceRecord) bool {
 		return false
 	}
 	if this.LacksVictims != that.LacksVictims {
+		return false
+	}
+	if p, q := this.AddressIndex, that.AddressIndex; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
 		return false
 	}
 	if this.OfflineRestartCursor != that.OfflineRestartCursor {
@@ -3803,6 +3810,13 @@ func (m *ServiceRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xd0
 	}
+	if m.AddressIndex != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.AddressIndex))
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0x80
+	}
 	if m.LacksVictims {
 		i--
 		if m.LacksVictims {
@@ -5374,6 +5388,9 @@ func (m *ServiceRecord) SizeVT() (n int) {
 	}
 	if m.LacksVictims {
 		n += 3
+	}
+	if m.AddressIndex != nil {
+		n += 2 + protohelpers.SizeOfVarint(uint64(*m.AddressIndex))
 	}
 	if m.OfflineRestartCursor != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.OfflineRestartCursor))
@@ -10755,6 +10772,26 @@ func (m *ServiceRecord) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.LacksVictims = bool(v != 0)
+		case 160:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AddressIndex", wireType)
+			}
+			var v uint32
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AddressIndex = &v
 		case 170:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field OfflineRestartCursor", wireType)

@@ -639,11 +639,19 @@ type StoredTombstone struct {
 	// The remover's prefix, to which charged_bytes are charged.
 	Prefix       string `protobuf:"bytes,4,opt,name=prefix,proto3" json:"prefix,omitempty"`
 	ChargedBytes uint32 `protobuf:"varint,5,opt,name=charged_bytes,json=chargedBytes,proto3" json:"charged_bytes,omitempty"`
-	// Exactly one of service and secret is set. service has no replica count, and secret has one version.
-	Service       *api.ServiceSpec `protobuf:"bytes,6,opt,name=service,proto3" json:"service,omitempty"`
-	Replicas      uint32           `protobuf:"varint,7,opt,name=replicas,proto3" json:"replicas,omitempty"`
-	Secret        *Secret          `protobuf:"bytes,8,opt,name=secret,proto3" json:"secret,omitempty"`
-	IsSuspended   bool             `protobuf:"varint,9,opt,name=is_suspended,json=isSuspended,proto3" json:"is_suspended,omitempty"`
+	// At most one of service and secret is set, and neither only in the row of a stack. service has no replica count. Below feature
+	// level 6, secret has one version.
+	Service     *api.ServiceSpec `protobuf:"bytes,6,opt,name=service,proto3" json:"service,omitempty"`
+	Replicas    uint32           `protobuf:"varint,7,opt,name=replicas,proto3" json:"replicas,omitempty"`
+	Secret      *Secret          `protobuf:"bytes,8,opt,name=secret,proto3" json:"secret,omitempty"`
+	IsSuspended bool             `protobuf:"varint,9,opt,name=is_suspended,json=isSuspended,proto3" json:"is_suspended,omitempty"`
+	// The ID of the service, and the index of its virtual address.
+	ServiceId    uint64 `protobuf:"varint,10,opt,name=service_id,json=serviceId,proto3" json:"service_id,omitempty"`
+	AddressIndex uint32 `protobuf:"varint,11,opt,name=address_index,json=addressIndex,proto3" json:"address_index,omitempty"`
+	// The first few volumes of the service that have lost an instance or, in the row of a stack, the keys of the first few
+	// tombstones that its last removal has lost. lost_count counts all of the latter.
+	LostNames     []string `protobuf:"bytes,12,rep,name=lost_names,json=lostNames,proto3" json:"lost_names,omitempty"`
+	LostCount     uint32   `protobuf:"varint,13,opt,name=lost_count,json=lostCount,proto3" json:"lost_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -739,6 +747,34 @@ func (x *StoredTombstone) GetIsSuspended() bool {
 		return x.IsSuspended
 	}
 	return false
+}
+
+func (x *StoredTombstone) GetServiceId() uint64 {
+	if x != nil {
+		return x.ServiceId
+	}
+	return 0
+}
+
+func (x *StoredTombstone) GetAddressIndex() uint32 {
+	if x != nil {
+		return x.AddressIndex
+	}
+	return 0
+}
+
+func (x *StoredTombstone) GetLostNames() []string {
+	if x != nil {
+		return x.LostNames
+	}
+	return nil
+}
+
+func (x *StoredTombstone) GetLostCount() uint32 {
+	if x != nil {
+		return x.LostCount
+	}
+	return 0
 }
 
 // Reporter is what remains of a manager's newest committed report.
@@ -1125,7 +1161,7 @@ const file_internal_wire_statepb_state_proto_rawDesc = "" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\fR\x06digest\x12)\n" +
 	"\x10ciphertext_bytes\x18\x03 \x01(\rR\x0fciphertextBytes\x120\n" +
-	"\x06shares\x18\x04 \x03(\v2\x18.quorate.v1.SecretSharesR\x06shares\"\xd1\x02\n" +
+	"\x06shares\x18\x04 \x03(\v2\x18.quorate.v1.SecretSharesR\x06shares\"\xd3\x03\n" +
 	"\x0fStoredTombstone\x12%\n" +
 	"\x0eremoval_number\x18\x01 \x01(\x04R\rremovalNumber\x12\"\n" +
 	"\rremoved_at_ms\x18\x02 \x01(\x03R\vremovedAtMs\x12\x18\n" +
@@ -1135,7 +1171,15 @@ const file_internal_wire_statepb_state_proto_rawDesc = "" +
 	"\aservice\x18\x06 \x01(\v2\x17.quorate.v1.ServiceSpecR\aservice\x12\x1a\n" +
 	"\breplicas\x18\a \x01(\rR\breplicas\x12*\n" +
 	"\x06secret\x18\b \x01(\v2\x12.quorate.v1.SecretR\x06secret\x12!\n" +
-	"\fis_suspended\x18\t \x01(\bR\visSuspended\"\xdf\x03\n" +
+	"\fis_suspended\x18\t \x01(\bR\visSuspended\x12\x1d\n" +
+	"\n" +
+	"service_id\x18\n" +
+	" \x01(\x04R\tserviceId\x12#\n" +
+	"\raddress_index\x18\v \x01(\rR\faddressIndex\x12\x1d\n" +
+	"\n" +
+	"lost_names\x18\f \x03(\tR\tlostNames\x12\x1d\n" +
+	"\n" +
+	"lost_count\x18\r \x01(\rR\tlostCount\"\xdf\x03\n" +
 	"\bReporter\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x19\n" +
 	"\bclock_ms\x18\x02 \x01(\x03R\aclockMs\x12\x16\n" +

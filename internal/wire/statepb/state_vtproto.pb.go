@@ -249,6 +249,14 @@ func (m *StoredTombstone) CloneVT() *StoredTombstone {
 	r.Replicas = m.Replicas
 	r.Secret = m.Secret.CloneVT()
 	r.IsSuspended = m.IsSuspended
+	r.ServiceId = m.ServiceId
+	r.AddressIndex = m.AddressIndex
+	r.LostCount = m.LostCount
+	if rhs := m.LostNames; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.LostNames = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -721,6 +729,24 @@ func (this *StoredTombstone) EqualVT(that *StoredTombstone) bool {
 		return false
 	}
 	if this.IsSuspended != that.IsSuspended {
+		return false
+	}
+	if this.ServiceId != that.ServiceId {
+		return false
+	}
+	if this.AddressIndex != that.AddressIndex {
+		return false
+	}
+	if len(this.LostNames) != len(that.LostNames) {
+		return false
+	}
+	for i, vx := range this.LostNames {
+		vy := that.LostNames[i]
+		if vx != vy {
+			return false
+		}
+	}
+	if this.LostCount != that.LostCount {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1499,6 +1525,30 @@ func (m *StoredTombstone) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LostCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LostCount))
+		i--
+		dAtA[i] = 0x68
+	}
+	if len(m.LostNames) > 0 {
+		for iNdEx := len(m.LostNames) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.LostNames[iNdEx])
+			copy(dAtA[i:], m.LostNames[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.LostNames[iNdEx])))
+			i--
+			dAtA[i] = 0x62
+		}
+	}
+	if m.AddressIndex != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AddressIndex))
+		i--
+		dAtA[i] = 0x58
+	}
+	if m.ServiceId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ServiceId))
+		i--
+		dAtA[i] = 0x50
+	}
 	if m.IsSuspended {
 		i--
 		if m.IsSuspended {
@@ -2158,6 +2208,21 @@ func (m *StoredTombstone) SizeVT() (n int) {
 	}
 	if m.IsSuspended {
 		n += 2
+	}
+	if m.ServiceId != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ServiceId))
+	}
+	if m.AddressIndex != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.AddressIndex))
+	}
+	if len(m.LostNames) > 0 {
+		for _, s := range m.LostNames {
+			l = len(s)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if m.LostCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LostCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3902,6 +3967,95 @@ func (m *StoredTombstone) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsSuspended = bool(v != 0)
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ServiceId", wireType)
+			}
+			m.ServiceId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ServiceId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AddressIndex", wireType)
+			}
+			m.AddressIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AddressIndex |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 12:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LostNames", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.LostNames = append(m.LostNames, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LostCount", wireType)
+			}
+			m.LostCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LostCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -13,8 +13,6 @@ import (
 	"github.com/quorate/quorate/internal/frontend/cli/app"
 	"github.com/quorate/quorate/internal/frontend/cli/listing"
 	"github.com/quorate/quorate/internal/frontend/cli/lists"
-	"github.com/quorate/quorate/internal/frontend/cli/progress"
-	"github.com/quorate/quorate/internal/frontend/compose"
 )
 
 // NewStackCommand returns `quorate stack`.
@@ -118,95 +116,4 @@ func newStackTasksCommand(a *app.App) *cobra.Command {
 		return err
 	})
 	return command
-}
-
-func newStackRemoveCommand(a *app.App) *cobra.Command {
-	command := &cobra.Command{
-		Use: "rm STACK...", Aliases: []string{"remove", "down"}, Short: "Remove the services of stacks, then the secrets that they created",
-		Args: requireStackNames(cobra.MinimumNArgs(1)),
-	}
-	wait, isPurge := progress.AddFlags(command), addPurgeFlag(command)
-	command.RunE = a.WithConnection(func(ctx context.Context, conn *app.Connection, stackNames []string) error {
-		var contents *stackContents
-		var outcome client.Outcome
-		if err := app.RetryAfterChange(func() (err error) {
-			if contents, err = listStackContents(ctx, conn, stackNames, *isPurge); err != nil {
-				return err
-			}
-			operations := contents.purges.listRemovals(contents.serviceNames, api.MakeServiceRemoval, api.MakeServicePurge)
-			if len(operations) == 0 {
-				operations = contents.purges.listRemovals(contents.secretNames, api.MakeSecretRemoval, api.MakeSecretPurge)
-			}
-			outcome, err = conn.ExecuteIf(ctx, contents.preconditions, append(contents.purges.listEarlierPurges(), operations...)...)
-			return err
-		}); err != nil {
-			return err
-		}
-		serviceNames, secretNames := contents.serviceNames, contents.secretNames
-		observers := progress.ObserveEach(conn, serviceNames, progress.ObserveRemoval)
-		if err := progress.WaitForGoals(ctx, conn, wait, outcome, observers...); err != nil && len(secretNames) > 0 {
-			return fmt.Errorf("%w; the stack's secrets remain until the command is run again", err)
-		} else if err != nil {
-			return err
-		}
-		// The cluster refuses to remove a secret while an assigned task uses it, so this takes a second command.
-		if len(serviceNames) > 0 && len(secretNames) > 0 {
-			// The stacks must have stayed without services.
-			preconditions := &api.Preconditions{Stacks: contents.preconditions.Stacks, Secrets: contents.preconditions.Secrets}
-			removals := contents.purges.listRemovals(secretNames, api.MakeSecretRemoval, api.MakeSecretPurge)
-			if _, err := conn.ExecuteIf(ctx, preconditions, removals...); err != nil {
-				return &app.CommandError{Outcome: outcome, Err: &app.ExitError{Code: app.ExitNotConverged,
-					Err: fmt.Errorf("the services were removed, but the secrets may remain; run the command again once nothing uses them: %w", err)}}
-			}
-		}
-		return conn.PrintOutcome(outcome, slices.Concat(serviceNames, secretNames, contents.purges.serviceNames, contents.purges.secretNames)...)
-	})
-	return command
-}
-
-// stackContents is what some stacks own, with the preconditions under which that still holds.
-type stackContents struct {
-	serviceNames, secretNames []string
-	preconditions             *api.Preconditions
-	purges                    stackPurges
-}
-
-func listStackContents(ctx context.Context, conn *app.Connection, stackNames []string, isPurge bool) (*stackContents, error) {
-	secrets, err := conn.Read(ctx, &api.Query{Kind: api.QueryKind_QUERY_KIND_SECRETS})
-	if err != nil {
-		return nil, err
-	}
-	contents := &stackContents{preconditions: &api.Preconditions{Stacks: slices.Compact(slices.Sorted(slices.Values(stackNames)))}}
-	if isPurge {
-		cluster, err := conn.GetCluster(ctx)
-		if err != nil {
-			return nil, err
-		}
-		contents.purges.isEnabled = cluster.FeatureLevel >= api.TombstonesFeatureLevel
-	}
-	for _, stackName := range contents.preconditions.Stacks {
-		tombstoneCount, err := contents.purges.addStack(ctx, conn, stackName)
-		if err != nil {
-			return nil, err
-		}
-		countBefore := len(contents.serviceNames) + len(contents.secretNames)
-		services, err := conn.Read(ctx, &api.Query{Kind: api.QueryKind_QUERY_KIND_SERVICES, Stack: stackName})
-		if err != nil {
-			return nil, err
-		}
-		for _, service := range services.Services {
-			contents.serviceNames = append(contents.serviceNames, getServiceName(service))
-			contents.preconditions.ExpectService(getServiceName(service), service)
-		}
-		for _, secret := range secrets.Secrets {
-			if compose.GetOwningStack(secret) == stackName {
-				contents.secretNames = append(contents.secretNames, secret.Name)
-				contents.preconditions.ExpectSecret(secret.Name, secret)
-			}
-		}
-		if len(contents.serviceNames)+len(contents.secretNames) == countBefore && tombstoneCount == 0 {
-			return nil, newStackNotFoundError(stackName)
-		}
-	}
-	return contents, nil
 }

@@ -2,6 +2,7 @@ package workload
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -118,6 +119,7 @@ type restorePlanner func(c *client.Client, ctx context.Context, options client.R
 func addRestoreAction(a *app.App, command *cobra.Command, planRestore restorePlanner) *cobra.Command {
 	wait, options := progress.AddFlags(command), client.RestoreOptions{}
 	command.Flags().BoolVar(&options.RunsJobs, "run-jobs", false, "restore jobs as they were, so that they run again")
+	command.Flags().BoolVar(&options.AcceptsLosses, "accept-losses", false, "restore what remains, if a secret's value, a volume or a part of the stack is gone")
 	command.RunE = a.WithConnection(func(ctx context.Context, conn *app.Connection, names []string) error {
 		plan, outcome, err := executeRestore(ctx, conn, func(ctx context.Context) (*client.RestorePlan, error) {
 			return planRestore(conn.Client, ctx, options, names...)
@@ -142,8 +144,14 @@ func executeRestore(
 	if err != nil {
 		return nil, client.Outcome{}, err
 	}
-	outcome, err := conn.Execute(ctx, plan.Operations...)
-	if err == nil {
+	outcome := plan.Execute(func(operations []*api.Operation) (outcome client.Outcome) {
+		outcome, err = conn.Execute(ctx, operations...)
+		return outcome
+	})
+	if incomplete, found := errors.AsType[*client.IncompleteRestoreError](outcome.Err); found {
+		err = &app.CommandError{Outcome: *conn.Applied, Err: &app.ExitError{Code: app.ExitNotConverged, Err: incomplete}}
+	}
+	if conn.Applied != nil {
 		conn.PrintNotices(plan.Notices)
 	}
 	return plan, outcome, err
@@ -223,10 +231,10 @@ func (p *stackPurges) listEarlierPurges() []*api.Operation {
 	return slices.Concat(lists.Map(p.serviceNames, api.MakeServicePurge), lists.Map(p.secretNames, api.MakeSecretPurge))
 }
 
-// listRemovals returns the removals of names, and their purges if those are enabled.
-func (p *stackPurges) listRemovals(names []string, makeRemoval, makePurge func(name string) *api.Operation) []*api.Operation {
+// listRemovals returns the removal of name, and its purge if that is enabled.
+func (p *stackPurges) listRemovals(name string, makeRemoval, makePurge func(name string) *api.Operation) []*api.Operation {
 	if p.isEnabled {
-		return slices.Concat(lists.Map(names, makeRemoval), lists.Map(names, makePurge))
+		return []*api.Operation{makeRemoval(name), makePurge(name)}
 	}
-	return lists.Map(names, makeRemoval)
+	return []*api.Operation{makeRemoval(name)}
 }

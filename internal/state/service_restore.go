@@ -1,0 +1,115 @@
+package state
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/internal/state/rejection"
+	"github.com/quorate/quorate/internal/state/stable"
+	"github.com/quorate/quorate/internal/state/store"
+	"github.com/quorate/quorate/internal/wire/statepb"
+)
+
+// restoreService creates the service of row as it was, or else names what it would lack.
+func (s currentRules) restoreService(r *request, operation *api.DeployService, row *statepb.StoredTombstone) error {
+	// operation may have the constraints of its signer already.
+	name, requested := row.Service.Name, r.operations[r.operationIndex].GetDeployService().GetSpec().CloneVT()
+	if requested.Replicas = nil; !requested.EqualVT(row.Service) {
+		return rejection.New(api.ResultCode_RESULT_CODE_INVALID,
+			"the restore of service %q has another spec than its tombstone: restore it unchanged, and then update it", name)
+	}
+	if missing := s.listMissing(row, s.findSecret); len(missing) > 0 && !operation.AcceptsLosses {
+		return rejection.New(api.ResultCode_RESULT_CODE_CONFLICT,
+			"service %q cannot be restored as it was, and only --accept-losses restores it without %s", name, strings.Join(missing, "; "))
+	}
+	if err := s.checkExpectedRevision(operation); err != nil {
+		return err
+	}
+	err := r.recordVersion(s.orchestrator.DeployService(r.command.ID, s.markGuests(operation), func(name string) (uint64, []byte, bool) {
+		for _, reference := range row.Service.Task.GetSecrets() {
+			if reference.Name == name && s.isReadable(s.findSecret(name), reference) {
+				return reference.Version, reference.Digest, true
+			}
+		}
+		return s.getSecrets().resolveSecret(name)
+	}))
+	if err == nil && row.ServiceId != 0 {
+		s.getStore().RestoreAddress(name, row.AddressIndex)
+	}
+	return err
+}
+
+func (s *State) findSecret(name string) *statepb.Secret {
+	stored, _ := s.secrets.Get(name)
+	return stored
+}
+
+// findRestorableSecret returns the secret name, or else the one in its tombstone, which a restore can include.
+func (s *State) findRestorableSecret(name string) *statepb.Secret {
+	if stored := s.findSecret(name); stored != nil {
+		return stored
+	}
+	return s.tombstones.findSecret(name)
+}
+
+// isReadable reports whether stored has the version that reference names, and the current managers have shares of it.
+func (s *State) isReadable(stored *statepb.Secret, reference *api.SecretReference) bool {
+	index := findDigestIndex(stored, reference.Version, reference.Digest, false)
+	if index < 0 {
+		return false
+	}
+	shares := findShares(stored.Versions[index], s.managers.Hash())
+	return shares != nil && !areSharesVoid(shares)
+}
+
+// hasVirtualAddress reports whether other tasks can have learned the virtual address of the service of row.
+func hasVirtualAddress(row *statepb.StoredTombstone) bool {
+	return len(row.Service.GetTask().GetNetworks()) > 0
+}
+
+// listMissing returns api.Tombstone.Missing for row, if findSecret returns the secrets at the time of its restore.
+func (s *State) listMissing(row *statepb.StoredTombstone, findSecret func(name string) *statepb.Secret) (missing []string) {
+	for _, reference := range row.Service.GetTask().GetSecrets() {
+		switch stored := findSecret(reference.Name); {
+		case stored == nil:
+			missing = append(missing, stable.Sprintf("the secret %q, which must be restored or created first", reference.Name))
+		case !s.isReadable(stored, reference):
+			missing = append(missing, stable.Sprintf("the value of secret %q, in place of which it would read the current one", reference.Name))
+		}
+	}
+	lostVolumes := slices.Clone(row.LostNames)
+	if row.ServiceId == 0 && (row.Replicas > 0 || row.Service.GetGlobal()) {
+		// Feature level 5 has not recorded the removals of volumes.
+		for _, b := range store.ListBindings(row.Service) {
+			if name := b.GetVolumeName(1); s.getStore().Catalog.FindVolume(name) == nil && !slices.Contains(lostVolumes, name) {
+				lostVolumes = append(lostVolumes, name)
+			}
+		}
+	}
+	for _, name := range lostVolumes {
+		missing = append(missing, stable.Sprintf("the data that 'volume rm' has removed from volume %q", name))
+	}
+	if len(row.LostNames) == maxLostVolumes {
+		missing = append(missing, "that of any further volume that has been removed")
+	}
+	if row.ServiceId != 0 && hasVirtualAddress(row) && s.getStore().IsAddressInUse(row.AddressIndex) && !s.isNameInUse(serviceTombstone, row.Service.Name) {
+		missing = append(missing, "its virtual address, which another service has")
+	}
+	return slices.Compact(missing)
+}
+
+// listRestoreNotices returns api.Tombstone.Notices for row.
+func (s *State) listRestoreNotices(row *statepb.StoredTombstone) (notices []string) {
+	for _, reference := range row.Service.GetTask().GetSecrets() {
+		stored := s.findRestorableSecret(reference.Name)
+		if newest := getNewestVersion(stored).GetVersion(); s.isReadable(stored, reference) && newest != reference.Version {
+			notices = append(notices, stable.Sprintf("service %s has version %d of secret %s, as it had, and the newest is %d: `quorate secret update %s` gives it a new value",
+				row.Service.Name, reference.Version, reference.Name, newest, reference.Name))
+		}
+	}
+	if row.ServiceId == 0 && hasVirtualAddress(row) {
+		notices = append(notices, "service "+row.Service.Name+" has a new virtual address: restart the clients that resolve its name only once, such as nginx")
+	}
+	return slices.Compact(notices)
+}
