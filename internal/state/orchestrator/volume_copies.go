@@ -20,6 +20,8 @@ const (
 	creationTimeoutMs = 300_000
 	// maxOverdueCreations is the number of creations whose timeout one block handles.
 	maxOverdueCreations = 256
+	// maxRetryTurns is the number of stores whose failed orders one block exchanges.
+	maxRetryTurns = 4
 )
 
 // createInstance stores record with a new copy on the store of w or, if sharesCopies allows it, with the copy that its volume has
@@ -183,7 +185,9 @@ func (o objectRules) failOrder(c *store.VolumeCopy, message string) {
 		return true
 	})
 	next := c.CloneRecord()
-	next.DeadlineClockMs = 0
+	if next.DeadlineClockMs = 0; !o.store.IsBelowLevel6() {
+		next.OrderQueue = statepb.OrderQueue_ORDER_QUEUE_RETRIES
+	}
 	o.store.WriteCopy(next)
 	if failedKey != 0 {
 		o.stopTasksOfCopy(c, 0, makeWorkerCause(o.store.Catalog.GetStore(c.StoreId).WorkerName))
@@ -213,6 +217,15 @@ func (o objectRules) failOverdueCreations() {
 			return
 		}
 		o.failUnansweredCreation(c)
+	}
+}
+
+// advanceRetryTurns gives the next failed orders of some stores their turn.
+func (o objectRules) advanceRetryTurns() {
+	for range maxRetryTurns {
+		if vs := o.store.FindDueRetryTurn(); vs != nil {
+			o.store.AdvanceRetryTurn(vs)
+		}
 	}
 }
 

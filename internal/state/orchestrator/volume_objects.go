@@ -24,11 +24,12 @@ func (o objectRules) advance() {
 	o.advanceMigration()
 	o.advanceRestore()
 	o.failOverdueCreations()
+	o.advanceRetryTurns()
 	o.advanceMoves()
 }
 
 func (o objectRules) hasWork() bool {
-	return o.store.FindOverdueCreation() != nil || o.store.Catalog.IsMigrating || o.store.Catalog.IsFinishingRestore || o.hasMoveWork()
+	return o.store.FindOverdueCreation() != nil || o.store.FindDueRetryTurn() != nil || o.store.Catalog.IsMigrating || o.store.Catalog.IsFinishingRestore || o.hasMoveWork()
 }
 
 // orderForeground lets the services that share a volume follow each other, ahead of the others. No other service then takes the

@@ -41,6 +41,8 @@ type volumeCatalog struct {
 	creations     table.Set
 	lostInstances table.Set
 	storesByKey   table.Map[string, uint32]
+	// retryTurns holds the stores whose failed orders take turns, by VolumeStoreRecord.retry_clock_ms in seconds, and then by ID.
+	retryTurns table.Set
 	// absentStores holds the IDs of the absent stores that have or await a worker, and keylessStores those of the stores without a key.
 	absentStores, keylessStores table.Set
 	// newerStores holds the IDs of the stores for which IsNewerStore holds, by the names of their workers.
@@ -60,6 +62,7 @@ func (c *volumeCatalog) fork() volumeCatalog {
 	fork.copiesByLocation, fork.creations, fork.lostInstances = c.copiesByLocation.Fork(), c.creations.Fork(), c.lostInstances.Fork()
 	fork.storesByKey, fork.sharedMounts, fork.newerStores = c.storesByKey.Fork(), c.sharedMounts.Fork(), c.newerStores.Fork()
 	fork.absentStores, fork.keylessStores, fork.usages = c.absentStores.Fork(), c.keylessStores.Fork(), c.usages.Fork()
+	fork.retryTurns = c.retryTurns.Fork()
 	return fork
 }
 
@@ -178,6 +181,9 @@ func (c *volumeCatalog) indexRelatives(definition *api.VolumeDefinition, delta i
 	}
 	if definition.Name != definition.Source {
 		add(makeRelativeKey("", definition.Source, definition.Name))
+	}
+	for _, key := range listLevel6RelativeKeys(definition) {
+		add(key)
 	}
 	if definition.Origin != "" {
 		add(makeRelativeKey(definition.Stack, definition.Origin, cmp.Or(definition.Pattern, definition.Name)))

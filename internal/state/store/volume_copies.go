@@ -24,7 +24,7 @@ type VolumeCopy struct {
 func (c *VolumeCopy) CloneRecord() *statepb.CopyRecord {
 	return &statepb.CopyRecord{
 		Id: c.Id, StoreId: c.StoreId, Source: c.Source, Version: c.Version, IsActive: c.IsActive, IsMissing: c.IsMissing,
-		Order: c.Order, DeadlineClockMs: c.DeadlineClockMs, IsForeign: c.IsForeign,
+		Order: c.Order, DeadlineClockMs: c.DeadlineClockMs, IsForeign: c.IsForeign, OrderQueue: c.OrderQueue,
 	}
 }
 
@@ -154,15 +154,13 @@ func indexID(lists *table.Map[uint64, []uint64], key, id uint64, isPresent bool)
 // replaceOrder updates the assignment and the deadlines for a write of subject. previous or next may be nil.
 func (st *Store) replaceOrder(subject, previous, next *statepb.CopyRecord) {
 	indexKey(&st.Catalog.creations, subject.Id, CountIf(next.GetDeadlineClockMs() != 0)-CountIf(previous.GetDeadlineClockMs() != 0))
-	if previous.GetOrder() == next.GetOrder() {
+	if previous.GetOrder() == next.GetOrder() && previous.GetOrderQueue() == next.GetOrderQueue() {
 		return
 	}
 	vs := st.editStore(subject.StoreId)
-	if next.GetOrder() == nil {
-		vs.orders.Delete(subject.Id)
-	} else {
-		vs.orders.Set(subject.Id, next.Order)
-	}
+	st.Catalog.indexRetryTurn(vs, -1)
+	vs.orders.replaceOrder(previous, next)
+	st.Catalog.indexRetryTurn(vs, 1)
 	if w := st.GetStoreWorker(vs); w != nil && !st.Log.isDisabled {
 		st.MarkAssignmentChanged(st.EditWorker(w.Index))
 	}
@@ -218,6 +216,7 @@ func (st *Store) OrderMarker(id uint64, mayCreate, mayAdopt bool) {
 		Marker: marker, Deletes: c.InstanceKeys.Len() == 0,
 		MayCreate: isNamed && (mayCreate || c.Order.GetMayCreate()), MayAdopt: c.InstanceKeys.Len() > 0 && (mayAdopt || c.Order.GetMayAdopt()),
 	}
+	next.OrderQueue = st.selectQueue(next.Order)
 	next.Order.IsSourceInUse = next.Order.Deletes && !st.IsBelowLevel6() && st.hasInstanceWithSource(c.Source)
 	st.WriteCopy(next)
 }
@@ -256,7 +255,7 @@ func (c *volumeCatalog) markInstance(marker *statepb.CopyMarker, key uint64) {
 
 // ListOrderedCopies returns the IDs of the copies on the store with storeID that have an order.
 func (st *Store) ListOrderedCopies(storeID uint32) (ids []uint64) {
-	for id := range st.Catalog.GetStore(storeID).orders.All() {
+	for id := range st.Catalog.GetStore(storeID).listOrders(queuesByPriority[:]...) {
 		ids = append(ids, id)
 	}
 	st.Block.Cost += len(ids)
@@ -293,6 +292,9 @@ func (st *Store) NeedsVolumeUpdate(update *statepb.VolumeUpdate) bool {
 	case statepb.CopyOutcome_COPY_OUTCOME_FOREIGN:
 		return c.Order.GetMayCreate() && !c.IsActive
 	case statepb.CopyOutcome_COPY_OUTCOME_FAILED:
+		if c.Order != nil && c.OrderQueue != retryQueue && !st.IsBelowLevel6() {
+			return true
+		}
 		for instance := range st.Catalog.ListNamingInstances(c) {
 			if c.Order != nil && !IsLost(instance) {
 				return !strings.Contains(instance.Message, OrderFailureInfix)

@@ -19,7 +19,7 @@ type VolumeStore struct {
 	reportedCount, reportedBytes int
 	// workerIndex is that of the worker that has the store, unless the store is detached.
 	workerIndex uint32
-	orders      table.Map[uint64, *statepb.CopyOrder]
+	orders      orderQueues
 	owner       uint64
 }
 
@@ -53,7 +53,7 @@ func (st *Store) editStore(id uint32) *VolumeStore {
 	vs := st.Catalog.GetStore(id)
 	if vs.owner != st.owner {
 		clone := *vs
-		clone.owner, clone.orders = st.owner, vs.orders.Fork()
+		clone.owner, clone.orders = st.owner, vs.orders.fork()
 		vs = &clone
 		st.Catalog.stores.Set(id-1, vs)
 	}
@@ -77,7 +77,9 @@ func (st *Store) WriteStore(record *statepb.VolumeStoreRecord) {
 	}
 	vs := st.editStore(record.Id)
 	c.indexUnknownStore(vs.VolumeStoreRecord, record)
+	c.indexRetryTurn(vs, -1)
 	vs.VolumeStoreRecord, vs.workerIndex = record, 0
+	c.indexRetryTurn(vs, 1)
 	switch {
 	case len(record.WorkerKey) == 0 && !IsNewerStore(record):
 		c.stores.Set(record.Id-1, nil)
@@ -103,16 +105,10 @@ func (c *volumeCatalog) fillAssignment(assignment *workerpb.Assignment, w *Worke
 		// A marker in a store whose key the cluster never learns would make the data look known to a later worker.
 		return
 	}
-	if hasCopies || vs.orders.Len() > 0 || len(assignment.Moves) > 0 {
+	if hasCopies || vs.orders.countOrders() > 0 || len(assignment.Moves) > 0 {
 		assignment.StoreKey = vs.Key
 	}
-	byteCount := 0
-	for _, order := range vs.orders.All() {
-		assignment.CopyOrders, byteCount = append(assignment.CopyOrders, order), byteCount+order.SizeVT()
-		if len(assignment.CopyOrders) == MaxAssignedOrders || byteCount >= MaxAssignedOrderBytes {
-			break
-		}
-	}
+	assignment.CopyOrders = vs.appendAssignedOrders(assignment.CopyOrders, queuesByPriority[:]...)
 }
 
 // ListFences iterates over the workers that were removed by force, and may still write a shared volume.

@@ -83,6 +83,63 @@ func (CopyOutcome) EnumDescriptor() ([]byte, []int) {
 	return file_internal_wire_statepb_volume_proto_rawDescGZIP(), []int{0}
 }
 
+// OrderQueue decides which orders of a store an assignment lists first.
+type OrderQueue int32
+
+const (
+	// The third: deletions, the creations of a plugin's volumes, and all orders from below feature level 6.
+	OrderQueue_ORDER_QUEUE_SLOW OrderQueue = 0
+	// The first: the orders that only write a marker.
+	OrderQueue_ORDER_QUEUE_MARKERS OrderQueue = 1
+	// The second: the other creations.
+	OrderQueue_ORDER_QUEUE_CREATIONS OrderQueue = 2
+	// The last: the orders that have failed or timed out.
+	OrderQueue_ORDER_QUEUE_RETRIES OrderQueue = 3
+)
+
+// Enum value maps for OrderQueue.
+var (
+	OrderQueue_name = map[int32]string{
+		0: "ORDER_QUEUE_SLOW",
+		1: "ORDER_QUEUE_MARKERS",
+		2: "ORDER_QUEUE_CREATIONS",
+		3: "ORDER_QUEUE_RETRIES",
+	}
+	OrderQueue_value = map[string]int32{
+		"ORDER_QUEUE_SLOW":      0,
+		"ORDER_QUEUE_MARKERS":   1,
+		"ORDER_QUEUE_CREATIONS": 2,
+		"ORDER_QUEUE_RETRIES":   3,
+	}
+)
+
+func (x OrderQueue) Enum() *OrderQueue {
+	p := new(OrderQueue)
+	*p = x
+	return p
+}
+
+func (x OrderQueue) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (OrderQueue) Descriptor() protoreflect.EnumDescriptor {
+	return file_internal_wire_statepb_volume_proto_enumTypes[1].Descriptor()
+}
+
+func (OrderQueue) Type() protoreflect.EnumType {
+	return &file_internal_wire_statepb_volume_proto_enumTypes[1]
+}
+
+func (x OrderQueue) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use OrderQueue.Descriptor instead.
+func (OrderQueue) EnumDescriptor() ([]byte, []int) {
+	return file_internal_wire_statepb_volume_proto_rawDescGZIP(), []int{1}
+}
+
 // CopyMarker is what a store records about one copy. It changes only on a certified assignment.
 type CopyMarker struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1272,7 +1329,9 @@ type CopyRecord struct {
 	// The time at which the creation counts as failed, or 0.
 	DeadlineClockMs int64 `protobuf:"varint,8,opt,name=deadline_clock_ms,json=deadlineClockMs,proto3" json:"deadline_clock_ms,omitempty"`
 	// The outcome of its creation was FOREIGN, so the store has no marker for it.
-	IsForeign     bool `protobuf:"varint,9,opt,name=is_foreign,json=isForeign,proto3" json:"is_foreign,omitempty"`
+	IsForeign bool `protobuf:"varint,9,opt,name=is_foreign,json=isForeign,proto3" json:"is_foreign,omitempty"`
+	// The queue of the order, if there is one. From feature level 6.
+	OrderQueue    OrderQueue `protobuf:"varint,10,opt,name=order_queue,json=orderQueue,proto3,enum=quorate.v1.OrderQueue" json:"order_queue,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1370,6 +1429,13 @@ func (x *CopyRecord) GetIsForeign() bool {
 	return false
 }
 
+func (x *CopyRecord) GetOrderQueue() OrderQueue {
+	if x != nil {
+		return x.OrderQueue
+	}
+	return OrderQueue_ORDER_QUEUE_SLOW
+}
+
 // VolumeStoreRecord is a store. A record with only an ID is a deletion.
 type VolumeStoreRecord struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1383,7 +1449,10 @@ type VolumeStoreRecord struct {
 	// The restore for which the store has reported all its markers.
 	ReportedRestoreId uint64 `protobuf:"varint,6,opt,name=reported_restore_id,json=reportedRestoreId,proto3" json:"reported_restore_id,omitempty"`
 	// A restore has finished without the store's markers, and it has not reported them since.
-	IsAbsent      bool `protobuf:"varint,7,opt,name=is_absent,json=isAbsent,proto3" json:"is_absent,omitempty"`
+	IsAbsent bool `protobuf:"varint,7,opt,name=is_absent,json=isAbsent,proto3" json:"is_absent,omitempty"`
+	// The assignment lists the failed orders from this copy ID. If they do not all fit, it advances at retry_clock_ms. From feature level 6.
+	RetryCursor   uint64 `protobuf:"fixed64,8,opt,name=retry_cursor,json=retryCursor,proto3" json:"retry_cursor,omitempty"`
+	RetryClockMs  int64  `protobuf:"varint,9,opt,name=retry_clock_ms,json=retryClockMs,proto3" json:"retry_clock_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1465,6 +1534,20 @@ func (x *VolumeStoreRecord) GetIsAbsent() bool {
 		return x.IsAbsent
 	}
 	return false
+}
+
+func (x *VolumeStoreRecord) GetRetryCursor() uint64 {
+	if x != nil {
+		return x.RetryCursor
+	}
+	return 0
+}
+
+func (x *VolumeStoreRecord) GetRetryClockMs() int64 {
+	if x != nil {
+		return x.RetryClockMs
+	}
+	return 0
 }
 
 // ReportedMarkerRecord is a marker that a store has reported during a restore. A record without a marker is a deletion.
@@ -1940,7 +2023,7 @@ const file_internal_wire_statepb_volume_proto_rawDesc = "" +
 	"\fleft_copy_id\x18\a \x01(\x06R\n" +
 	"leftCopyId\x12\x17\n" +
 	"\ais_used\x18\f \x01(\bR\x06isUsed\x12!\n" +
-	"\fmove_failure\x18\x14 \x01(\tR\vmoveFailure\"\x9d\x02\n" +
+	"\fmove_failure\x18\x14 \x01(\tR\vmoveFailure\"\xd6\x02\n" +
 	"\n" +
 	"CopyRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x19\n" +
@@ -1953,7 +2036,10 @@ const file_internal_wire_statepb_volume_proto_rawDesc = "" +
 	"\x05order\x18\a \x01(\v2\x15.quorate.v1.CopyOrderR\x05order\x12*\n" +
 	"\x11deadline_clock_ms\x18\b \x01(\x03R\x0fdeadlineClockMs\x12\x1d\n" +
 	"\n" +
-	"is_foreign\x18\t \x01(\bR\tisForeign\"\xe3\x01\n" +
+	"is_foreign\x18\t \x01(\bR\tisForeign\x127\n" +
+	"\vorder_queue\x18\n" +
+	" \x01(\x0e2\x16.quorate.v1.OrderQueueR\n" +
+	"orderQueue\"\xac\x02\n" +
 	"\x11VolumeStoreRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x1d\n" +
@@ -1964,7 +2050,9 @@ const file_internal_wire_statepb_volume_proto_rawDesc = "" +
 	"\vis_detached\x18\x05 \x01(\bR\n" +
 	"isDetached\x12.\n" +
 	"\x13reported_restore_id\x18\x06 \x01(\x04R\x11reportedRestoreId\x12\x1b\n" +
-	"\tis_absent\x18\a \x01(\bR\bisAbsent\"\x99\x01\n" +
+	"\tis_absent\x18\a \x01(\bR\bisAbsent\x12!\n" +
+	"\fretry_cursor\x18\b \x01(\x06R\vretryCursor\x12$\n" +
+	"\x0eretry_clock_ms\x18\t \x01(\x03R\fretryClockMs\"\x99\x01\n" +
 	"\x14ReportedMarkerRecord\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\rR\astoreId\x12\x17\n" +
 	"\acopy_id\x18\x02 \x01(\x06R\x06copyId\x12.\n" +
@@ -2003,7 +2091,13 @@ const file_internal_wire_statepb_volume_proto_rawDesc = "" +
 	"\x11COPY_OUTCOME_DONE\x10\x01\x12\x17\n" +
 	"\x13COPY_OUTCOME_FAILED\x10\x02\x12\x18\n" +
 	"\x14COPY_OUTCOME_MISSING\x10\x03\x12\x18\n" +
-	"\x14COPY_OUTCOME_FOREIGN\x10\x04B2Z0github.com/quorate/quorate/internal/wire/statepbb\x06proto3"
+	"\x14COPY_OUTCOME_FOREIGN\x10\x04*o\n" +
+	"\n" +
+	"OrderQueue\x12\x14\n" +
+	"\x10ORDER_QUEUE_SLOW\x10\x00\x12\x17\n" +
+	"\x13ORDER_QUEUE_MARKERS\x10\x01\x12\x19\n" +
+	"\x15ORDER_QUEUE_CREATIONS\x10\x02\x12\x17\n" +
+	"\x13ORDER_QUEUE_RETRIES\x10\x03B2Z0github.com/quorate/quorate/internal/wire/statepbb\x06proto3"
 
 var (
 	file_internal_wire_statepb_volume_proto_rawDescOnce sync.Once
@@ -2017,58 +2111,60 @@ func file_internal_wire_statepb_volume_proto_rawDescGZIP() []byte {
 	return file_internal_wire_statepb_volume_proto_rawDescData
 }
 
-var file_internal_wire_statepb_volume_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_internal_wire_statepb_volume_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
 var file_internal_wire_statepb_volume_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_internal_wire_statepb_volume_proto_goTypes = []any{
 	(CopyOutcome)(0),             // 0: quorate.v1.CopyOutcome
-	(*CopyMarker)(nil),           // 1: quorate.v1.CopyMarker
-	(*MarkedVolume)(nil),         // 2: quorate.v1.MarkedVolume
-	(*CopyOrder)(nil),            // 3: quorate.v1.CopyOrder
-	(*VolumeUpdate)(nil),         // 4: quorate.v1.VolumeUpdate
-	(*MoveOrder)(nil),            // 5: quorate.v1.MoveOrder
-	(*MovedCopy)(nil),            // 6: quorate.v1.MovedCopy
-	(*MoveUpdate)(nil),           // 7: quorate.v1.MoveUpdate
-	(*VolumeFleetRecord)(nil),    // 8: quorate.v1.VolumeFleetRecord
-	(*VolumeRecord)(nil),         // 9: quorate.v1.VolumeRecord
-	(*VolumeUser)(nil),           // 10: quorate.v1.VolumeUser
-	(*VolumeFenceRecord)(nil),    // 11: quorate.v1.VolumeFenceRecord
-	(*FencedWriter)(nil),         // 12: quorate.v1.FencedWriter
-	(*InstanceRecord)(nil),       // 13: quorate.v1.InstanceRecord
-	(*CopyRecord)(nil),           // 14: quorate.v1.CopyRecord
-	(*VolumeStoreRecord)(nil),    // 15: quorate.v1.VolumeStoreRecord
-	(*ReportedMarkerRecord)(nil), // 16: quorate.v1.ReportedMarkerRecord
-	(*TaskMountRecord)(nil),      // 17: quorate.v1.TaskMountRecord
-	(*MoveRecord)(nil),           // 18: quorate.v1.MoveRecord
-	(*InventoryUsage)(nil),       // 19: quorate.v1.InventoryUsage
-	(*api.VolumeDefinition)(nil), // 20: quorate.v1.VolumeDefinition
-	(api.MovePhase)(0),           // 21: quorate.v1.MovePhase
-	(api.InstanceState)(0),       // 22: quorate.v1.InstanceState
-	(*api.Cause)(nil),            // 23: quorate.v1.Cause
+	(OrderQueue)(0),              // 1: quorate.v1.OrderQueue
+	(*CopyMarker)(nil),           // 2: quorate.v1.CopyMarker
+	(*MarkedVolume)(nil),         // 3: quorate.v1.MarkedVolume
+	(*CopyOrder)(nil),            // 4: quorate.v1.CopyOrder
+	(*VolumeUpdate)(nil),         // 5: quorate.v1.VolumeUpdate
+	(*MoveOrder)(nil),            // 6: quorate.v1.MoveOrder
+	(*MovedCopy)(nil),            // 7: quorate.v1.MovedCopy
+	(*MoveUpdate)(nil),           // 8: quorate.v1.MoveUpdate
+	(*VolumeFleetRecord)(nil),    // 9: quorate.v1.VolumeFleetRecord
+	(*VolumeRecord)(nil),         // 10: quorate.v1.VolumeRecord
+	(*VolumeUser)(nil),           // 11: quorate.v1.VolumeUser
+	(*VolumeFenceRecord)(nil),    // 12: quorate.v1.VolumeFenceRecord
+	(*FencedWriter)(nil),         // 13: quorate.v1.FencedWriter
+	(*InstanceRecord)(nil),       // 14: quorate.v1.InstanceRecord
+	(*CopyRecord)(nil),           // 15: quorate.v1.CopyRecord
+	(*VolumeStoreRecord)(nil),    // 16: quorate.v1.VolumeStoreRecord
+	(*ReportedMarkerRecord)(nil), // 17: quorate.v1.ReportedMarkerRecord
+	(*TaskMountRecord)(nil),      // 18: quorate.v1.TaskMountRecord
+	(*MoveRecord)(nil),           // 19: quorate.v1.MoveRecord
+	(*InventoryUsage)(nil),       // 20: quorate.v1.InventoryUsage
+	(*api.VolumeDefinition)(nil), // 21: quorate.v1.VolumeDefinition
+	(api.MovePhase)(0),           // 22: quorate.v1.MovePhase
+	(api.InstanceState)(0),       // 23: quorate.v1.InstanceState
+	(*api.Cause)(nil),            // 24: quorate.v1.Cause
 }
 var file_internal_wire_statepb_volume_proto_depIdxs = []int32{
-	2,  // 0: quorate.v1.CopyMarker.volumes:type_name -> quorate.v1.MarkedVolume
-	20, // 1: quorate.v1.MarkedVolume.definition:type_name -> quorate.v1.VolumeDefinition
-	1,  // 2: quorate.v1.CopyOrder.marker:type_name -> quorate.v1.CopyMarker
+	3,  // 0: quorate.v1.CopyMarker.volumes:type_name -> quorate.v1.MarkedVolume
+	21, // 1: quorate.v1.MarkedVolume.definition:type_name -> quorate.v1.VolumeDefinition
+	2,  // 2: quorate.v1.CopyOrder.marker:type_name -> quorate.v1.CopyMarker
 	0,  // 3: quorate.v1.VolumeUpdate.outcome:type_name -> quorate.v1.CopyOutcome
-	1,  // 4: quorate.v1.VolumeUpdate.marker:type_name -> quorate.v1.CopyMarker
-	7,  // 5: quorate.v1.VolumeUpdate.move:type_name -> quorate.v1.MoveUpdate
-	21, // 6: quorate.v1.MoveOrder.phase:type_name -> quorate.v1.MovePhase
-	6,  // 7: quorate.v1.MoveOrder.copies:type_name -> quorate.v1.MovedCopy
-	1,  // 8: quorate.v1.MovedCopy.marker:type_name -> quorate.v1.CopyMarker
-	20, // 9: quorate.v1.VolumeRecord.definition:type_name -> quorate.v1.VolumeDefinition
-	10, // 10: quorate.v1.VolumeRecord.users:type_name -> quorate.v1.VolumeUser
-	12, // 11: quorate.v1.VolumeFenceRecord.writers:type_name -> quorate.v1.FencedWriter
-	22, // 12: quorate.v1.InstanceRecord.state:type_name -> quorate.v1.InstanceState
-	3,  // 13: quorate.v1.CopyRecord.order:type_name -> quorate.v1.CopyOrder
-	1,  // 14: quorate.v1.ReportedMarkerRecord.marker:type_name -> quorate.v1.CopyMarker
-	5,  // 15: quorate.v1.MoveRecord.order:type_name -> quorate.v1.MoveOrder
-	23, // 16: quorate.v1.MoveRecord.cause:type_name -> quorate.v1.Cause
-	7,  // 17: quorate.v1.MoveRecord.progress:type_name -> quorate.v1.MoveUpdate
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	2,  // 4: quorate.v1.VolumeUpdate.marker:type_name -> quorate.v1.CopyMarker
+	8,  // 5: quorate.v1.VolumeUpdate.move:type_name -> quorate.v1.MoveUpdate
+	22, // 6: quorate.v1.MoveOrder.phase:type_name -> quorate.v1.MovePhase
+	7,  // 7: quorate.v1.MoveOrder.copies:type_name -> quorate.v1.MovedCopy
+	2,  // 8: quorate.v1.MovedCopy.marker:type_name -> quorate.v1.CopyMarker
+	21, // 9: quorate.v1.VolumeRecord.definition:type_name -> quorate.v1.VolumeDefinition
+	11, // 10: quorate.v1.VolumeRecord.users:type_name -> quorate.v1.VolumeUser
+	13, // 11: quorate.v1.VolumeFenceRecord.writers:type_name -> quorate.v1.FencedWriter
+	23, // 12: quorate.v1.InstanceRecord.state:type_name -> quorate.v1.InstanceState
+	4,  // 13: quorate.v1.CopyRecord.order:type_name -> quorate.v1.CopyOrder
+	1,  // 14: quorate.v1.CopyRecord.order_queue:type_name -> quorate.v1.OrderQueue
+	2,  // 15: quorate.v1.ReportedMarkerRecord.marker:type_name -> quorate.v1.CopyMarker
+	6,  // 16: quorate.v1.MoveRecord.order:type_name -> quorate.v1.MoveOrder
+	24, // 17: quorate.v1.MoveRecord.cause:type_name -> quorate.v1.Cause
+	8,  // 18: quorate.v1.MoveRecord.progress:type_name -> quorate.v1.MoveUpdate
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_statepb_volume_proto_init() }
@@ -2081,7 +2177,7 @@ func file_internal_wire_statepb_volume_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_statepb_volume_proto_rawDesc), len(file_internal_wire_statepb_volume_proto_rawDesc)),
-			NumEnums:      1,
+			NumEnums:      2,
 			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,

@@ -386,6 +386,7 @@ func (m *CopyRecord) CloneVT() *CopyRecord {
 	r.Order = m.Order.CloneVT()
 	r.DeadlineClockMs = m.DeadlineClockMs
 	r.IsForeign = m.IsForeign
+	r.OrderQueue = m.OrderQueue
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -407,6 +408,8 @@ func (m *VolumeStoreRecord) CloneVT() *VolumeStoreRecord {
 	r.IsDetached = m.IsDetached
 	r.ReportedRestoreId = m.ReportedRestoreId
 	r.IsAbsent = m.IsAbsent
+	r.RetryCursor = m.RetryCursor
+	r.RetryClockMs = m.RetryClockMs
 	if rhs := m.Key; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1078,6 +1081,9 @@ func (this *CopyRecord) EqualVT(that *CopyRecord) bool {
 	if this.IsForeign != that.IsForeign {
 		return false
 	}
+	if this.OrderQueue != that.OrderQueue {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1113,6 +1119,12 @@ func (this *VolumeStoreRecord) EqualVT(that *VolumeStoreRecord) bool {
 		return false
 	}
 	if this.IsAbsent != that.IsAbsent {
+		return false
+	}
+	if this.RetryCursor != that.RetryCursor {
+		return false
+	}
+	if this.RetryClockMs != that.RetryClockMs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2340,6 +2352,11 @@ func (m *CopyRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.OrderQueue != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OrderQueue))
+		i--
+		dAtA[i] = 0x50
+	}
 	if m.IsForeign {
 		i--
 		if m.IsForeign {
@@ -2440,6 +2457,17 @@ func (m *VolumeStoreRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.RetryClockMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RetryClockMs))
+		i--
+		dAtA[i] = 0x48
+	}
+	if m.RetryCursor != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.RetryCursor))
+		i--
+		dAtA[i] = 0x41
 	}
 	if m.IsAbsent {
 		i--
@@ -3262,6 +3290,9 @@ func (m *CopyRecord) SizeVT() (n int) {
 	if m.IsForeign {
 		n += 2
 	}
+	if m.OrderQueue != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.OrderQueue))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3295,6 +3326,12 @@ func (m *VolumeStoreRecord) SizeVT() (n int) {
 	}
 	if m.IsAbsent {
 		n += 2
+	}
+	if m.RetryCursor != 0 {
+		n += 9
+	}
+	if m.RetryClockMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RetryClockMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6270,6 +6307,25 @@ func (m *CopyRecord) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsForeign = bool(v != 0)
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OrderQueue", wireType)
+			}
+			m.OrderQueue = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OrderQueue |= OrderQueue(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6499,6 +6555,35 @@ func (m *VolumeStoreRecord) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsAbsent = bool(v != 0)
+		case 8:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RetryCursor", wireType)
+			}
+			m.RetryCursor = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RetryCursor = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RetryClockMs", wireType)
+			}
+			m.RetryClockMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RetryClockMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
