@@ -288,7 +288,7 @@ func (s *simulation) listStatusUpdates() (statusUpdates []*statepb.TaskStatusUpd
 			case w.Down:
 			case t.IsStopping():
 				statusUpdates = append(statusUpdates, &statepb.TaskStatusUpdate{TaskId: t.ID, Exited: true})
-			case !t.Held && s.awaitsCopy(t):
+			case !t.Held && s.awaitsCopy(t), t.Standby == store.StandbyPrepared:
 			case image == "crash":
 				statusUpdates = append(statusUpdates, &statepb.TaskStatusUpdate{TaskId: t.ID, Exited: true, ExitCode: 1, Message: "no such file"})
 			case image == "missing":

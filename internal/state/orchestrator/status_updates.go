@@ -19,6 +19,8 @@ func (o *Orchestrator) ApplyStatusUpdate(statusUpdate *statepb.TaskStatusUpdate)
 	}
 	switch {
 	case t == nil:
+	case t.IsStandby():
+		objectRules{o}.applyStandbyUpdate(t, statusUpdate)
 	case statusUpdate.GetExited() && t.IsStopping():
 		o.rules.recordStoppedTask(t)
 		o.rollouts.recordStopProgress(t)

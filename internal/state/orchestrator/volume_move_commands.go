@@ -78,6 +78,7 @@ func (o objectRules) moveWithData(commandID certificate.Hash, operation *api.Mov
 		moved.Marker.CopyId = o.store.AllocateCopyID()
 		o.setMoveFailure(moved.InstanceKey, "")
 	}
+	o.selectMoveRules().prepareMove(record, g, operation)
 	o.store.WriteMove(record)
 	return nil
 }
@@ -146,8 +147,8 @@ func (a *volumeAdmission) checkMoves(s changedService) error {
 	return nil
 }
 
-// selectMoveTarget returns the worker with workerName or, if that is empty, the best one. Moves reserve no room, so it prefers a
-// worker that is not the target of another move.
+// selectMoveTarget returns the worker with workerName or, if that is empty, the best one. It prefers a worker that takes
+// no part in another move, so that the transfers run in parallel.
 func (o objectRules) selectMoveTarget(g *store.VolumeGroup, source *store.Worker, workerName string, authority MoveAuthority) (*store.Worker, error) {
 	if workerName != "" {
 		target, err := o.selectGroupTarget(g, workerName, authority)

@@ -9,11 +9,11 @@ import (
 	"github.com/quorate/quorate/internal/wire/statepb"
 )
 
-// This file advances the moves with data of docs/internals/volume-moves.md. An instance names its old copy until the one step that
+// This file has the steps of the moves with data of docs/internals/volume-moves.md. An instance names its old copy until the one step that
 // commits the move, so a cancellation at any earlier point loses nothing.
 
 const (
-	// obstacleCheckIntervalMs is the time between two checks of a target that cannot take the tasks.
+	// obstacleCheckIntervalMs is the time between two checks of a move that has not stopped its tasks.
 	obstacleCheckIntervalMs = 5000
 	// maxMoveCheckCost is the cost after which a block checks the groups of no further move.
 	maxMoveCheckCost = 1 << 14
@@ -28,6 +28,7 @@ func (o objectRules) applyMoveUpdate(workerIndex uint32, update *statepb.MoveUpd
 		o.cancelMove(move, "worker "+w.Spec.GetName()+": "+spec.NormalizeVolumeMessage(update.Failure))
 	case w.StoreID == move.SourceStoreId:
 		next.Progress, next.ProgressClockMs = store.ExtractMoveProgress(update), o.store.ClockMs
+		o.selectMoveRules().recordProgress(next)
 		o.store.WriteMove(next)
 	case update.IsComplete && move.Order.Phase == api.MovePhase_MOVE_PHASE_FINISHING:
 		next.Progress = &statepb.MoveUpdate{CopiedBytes: move.Progress.GetCopiedBytes(), TotalBytes: move.Progress.GetTotalBytes(), IsComplete: true}
@@ -46,35 +47,26 @@ func (o objectRules) rewriteMoveOrder(move *statepb.MoveRecord, edit func(*state
 	return next
 }
 
-// isDueForCheck reports whether the next step of move is a check of its groups, and may follow now.
-func (o objectRules) isDueForCheck(move *statepb.MoveRecord) bool {
-	if move.Order.Phase != api.MovePhase_MOVE_PHASE_COPYING {
-		return move.Progress.GetIsComplete()
-	}
-	source, _ := o.store.GetMoveWorkers(move)
-	return move.Progress.GetIsConverged() && move.Progress.Problem == "" && move.CheckClockMs <= o.store.ClockMs && source.CanAct() && source.HasUsableStore()
-}
-
 func (o objectRules) hasMoveWork() bool {
-	return slices.ContainsFunc(o.store.Catalog.ListMoves(), o.isDueForCheck)
+	return slices.ContainsFunc(o.store.Catalog.ListMoves(), o.selectMoveRules().isDueForCheck)
 }
 
 func (o objectRules) advanceMoves() {
-	checkCost := 0
+	rules, checkCost := o.selectMoveRules(), 0
 	for _, move := range o.store.Catalog.ListMoves() {
 		o.store.Block.Cost += len(move.Order.Copies)
 		_, target := o.store.GetMoveWorkers(move)
 		switch reason := o.explainInterruption(move, target); {
 		case reason != "":
 			o.cancelMove(move, reason)
-		case o.isDueForCheck(move) && checkCost < maxMoveCheckCost:
+		case rules.isDueForCheck(move) && checkCost < maxMoveCheckCost:
 			initialCost := o.store.Block.Cost + o.store.Block.SearchCost
-			o.checkAndAdvance(move, target)
+			rules.checkAndAdvance(move, target)
 			checkCost += o.store.Block.Cost + o.store.Block.SearchCost - initialCost
 		case move.Order.TargetAddress != target.Spec.GetAddress():
 			o.rewriteMoveOrder(move, func(order *statepb.MoveOrder) { order.TargetAddress = target.Spec.GetAddress() })
 		case move.Order.Phase == api.MovePhase_MOVE_PHASE_STOPPING && o.hasStopped(move):
-			o.rewriteMoveOrder(move, func(order *statepb.MoveOrder) { order.Phase = api.MovePhase_MOVE_PHASE_FINISHING })
+			rules.beginLastPass(move)
 		}
 	}
 }
@@ -89,7 +81,7 @@ func (o objectRules) explainInterruption(move *statepb.MoveRecord, target *store
 	if move.Order.Phase != api.MovePhase_MOVE_PHASE_COPYING && (target.Down || !target.HasUsableStore()) {
 		return "worker " + target.Spec.GetName() + " went down or lost its store while the tasks were stopped"
 	}
-	return ""
+	return o.selectMoveRules().explainFailure(move)
 }
 
 // listMovedGroups returns the groups of the instances of move. There was one when it began.
@@ -103,46 +95,24 @@ func (o objectRules) listMovedGroups(move *statepb.MoveRecord) (groups []*store.
 	return groups
 }
 
-// checkGroups repeats the checks of the command, which scaling, rollbacks and other placements may have outdated. It returns why
-// move cannot succeed, or else why target cannot take it at present.
-func (o objectRules) checkGroups(move *statepb.MoveRecord, target *store.Worker) (failure, obstacle string) {
-	for _, g := range o.listMovedGroups(move) {
+// explainDivergence repeats the checks of the command for groups, which scaling and rollbacks may have changed. It returns why move
+// cannot succeed, or "".
+func (o objectRules) explainDivergence(move *statepb.MoveRecord, groups []*store.VolumeGroup) string {
+	for _, g := range groups {
 		for index := range g.Instances {
 			instance := &g.Instances[index]
 			if instance.Copy == nil || instance.Copy.StoreId == move.TargetStoreId {
 				continue
 			}
-			if g.IsTooLarge || o.store.Catalog.FindMove(instance.Key) != move {
-				return "a replica now mounts an instance together with one that is not moving", ""
+			if g.IsTooLarge || o.store.Catalog.FindMove(instance.Key).GetOrder().GetId() != move.Order.Id {
+				return "a replica now mounts an instance together with one that is not moving"
 			}
 			if reason := o.explainUncopyable(instance, move.SourceStoreId); reason != "" {
-				return reason, ""
+				return reason
 			}
 		}
-		if obstacle == "" {
-			obstacle = o.scheduler.ExplainGroupRefusal(g, target, needsCopyOn(target))
-		}
 	}
-	return "", obstacle
-}
-
-// checkAndAdvance stops the tasks of a move that has converged, or commits one that is complete.
-func (o objectRules) checkAndAdvance(move *statepb.MoveRecord, target *store.Worker) {
-	next := store.CloneMove(move)
-	switch failure, obstacle := o.checkGroups(move, target); {
-	case failure != "":
-		o.cancelMove(move, failure)
-	case move.Progress.IsComplete && obstacle != "":
-		o.cancelMove(move, "worker "+target.Spec.GetName()+" can no longer take the tasks: "+obstacle)
-	case move.Progress.IsComplete:
-		o.commitMove(move)
-	case obstacle != "":
-		next.Obstacle, next.CheckClockMs = obstacle, o.store.ClockMs+obstacleCheckIntervalMs
-		o.store.WriteMove(next)
-	default:
-		next.Obstacle = ""
-		o.suspendInstances(o.rewriteMoveOrder(next, func(order *statepb.MoveOrder) { order.Phase = api.MovePhase_MOVE_PHASE_STOPPING }))
-	}
+	return ""
 }
 
 // suspendInstances stops the tasks of move, and orders inactive markers, so that no restore takes the old copies for current.
@@ -210,6 +180,7 @@ func (o objectRules) commitMove(move *statepb.MoveRecord) {
 
 // cancelMove ends move, and lets the tasks continue with the old copies.
 func (o objectRules) cancelMove(move *statepb.MoveRecord, reason string) {
+	o.selectMoveRules().releaseReplicas(move)
 	o.store.DeleteMove(move)
 	for _, moved := range move.Order.Copies {
 		o.setMoveFailure(moved.InstanceKey, reason)
@@ -236,6 +207,7 @@ func (o objectRules) cancelMovesOf(vs *store.VolumeStore) {
 // discardMoves ends the moves of a backup. It orders nothing, because the old cluster may have committed them.
 func (o objectRules) discardMoves() {
 	for _, move := range o.store.Catalog.ListMoves() {
+		o.reconcileStandbyTasks(store.CloneMove(move), nil, false)
 		o.store.DeleteMove(move)
 	}
 }

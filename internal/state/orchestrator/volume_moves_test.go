@@ -14,7 +14,7 @@ import (
 )
 
 // newMoveSimulation runs db, which mounts data and logs, on worker-0 of three.
-func newMoveSimulation(t *testing.T) *simulation {
+func newMoveSimulation(t reporter) *simulation {
 	s := newContainerSimulation(t, 3)
 	s.deployTogether(makeMountingSpec("db", 1, namedText, `source: "logs"`))
 	s.requirePlacement("1@0")
@@ -49,6 +49,8 @@ func (s *simulation) reportMove(workerIndex uint32, update *statepb.MoveUpdate) 
 // advanceMove brings the move from its start to phase.
 func (s *simulation) advanceMove(phase api.MovePhase) {
 	if phase >= api.MovePhase_MOVE_PHASE_STOPPING {
+		// The target prepares its standby tasks.
+		s.runStep(0)
 		s.reportMove(0, &statepb.MoveUpdate{IsConverged: true})
 	}
 	if phase == api.MovePhase_MOVE_PHASE_FINISHING {
@@ -74,6 +76,9 @@ func (s *simulation) drawMoveOperation(t *rapid.T, operation *api.MoveVolume, ke
 		update := &statepb.MoveUpdate{MoveId: move.Order.Id, IsConverged: true, IsComplete: true}
 		if action == "fail" {
 			update.Failure = "no space left on device"
+		}
+		for _, id := range move.StandbyTaskIds {
+			o.ApplyStatusUpdate(&statepb.TaskStatusUpdate{TaskId: id, Prepared: true})
 		}
 		o.ApplyVolumeUpdate(makeMoveUpdate(o.store, source, update))
 		o.ApplyVolumeUpdate(makeMoveUpdate(o.store, target, update))
@@ -177,8 +182,8 @@ func TestMoveStopsNoTaskWhileTheTargetCannotTakeIt(t *testing.T) {
 	s.requirePlacement("1@0")
 }
 
-func TestMoveSaysThatItsSourceCannotWriteAMarker(t *testing.T) {
-	s := newMoveSimulation(t)
+func TestLevel5MoveSaysThatItsSourceCannotWriteAMarker(t *testing.T) {
+	s := newMoveSimulation(level5Reporter{t})
 	s.beginMove()
 	s.advanceMove(api.MovePhase_MOVE_PHASE_STOPPING)
 	s.runBlock(func(o *Orchestrator) {

@@ -80,6 +80,11 @@ func (sc *Scheduler) countReplicasOn(w *store.Worker, serviceID uint64, replaced
 	return count
 }
 
+// ExplainShortage describes the result of FindShortage, or returns "" if there is none.
+func (sc *Scheduler) ExplainShortage(w *store.Worker, r *store.ParsedRevision, slotNumber uint32) string {
+	return shortageDescriptions[sc.FindShortage(w, r, slotNumber)]
+}
+
 // HasRoom reports whether FindShortage finds none.
 func (sc *Scheduler) HasRoom(w *store.Worker, r *store.ParsedRevision, slotNumber uint32) bool {
 	return sc.FindShortage(w, r, slotNumber) == ShortageNone
@@ -87,14 +92,18 @@ func (sc *Scheduler) HasRoom(w *store.Worker, r *store.ParsedRevision, slotNumbe
 
 // AcceptsInSlot reports whether a slot that is tied to w may start a task of r there. A paused or draining worker still
 // updates and restarts the global tasks that it has, which have nowhere else to go. A paused one does the same for the
-// tasks whose local volumes it has.
+// tasks whose local volumes it has, and so does a draining one while a move copies those. A guaranteed reservation holds whatever
+// the availability and the labels of w.
 func (sc *Scheduler) AcceptsInSlot(w *store.Worker, r *store.ParsedRevision, slotNumber uint32) bool {
 	affinity := sc.FindVolumeAffinity(r, slotNumber)
 	if r.Template.Global {
 		// A global slot has no other check of its volumes.
 		affinity = sc.FindAffinity(r, slotNumber)
 	}
-	isOwnTask := (r.Template.Global && !sc.ReleasesGlobalSlots(w)) || (affinity.IsRestricted && !w.IsDraining())
+	if guaranteed := w.CopyForGuaranteedSlot(r.Template, slotNumber); guaranteed != nil && affinity.IsRestricted {
+		return w.CanAct() && affinity.Permits(w) && sc.HasRoom(guaranteed, r, slotNumber)
+	}
+	isOwnTask := (r.Template.Global && !sc.ReleasesGlobalSlots(w)) || (affinity.IsRestricted && (!w.IsDraining() || sc.isAwaitingMove(r, affinity)))
 	isAvailable := w.IsSchedulable() || (isOwnTask && w.CanAct())
 	return isAvailable && affinity.Permits(w) && r.Placement.Admits(w.Terms) && sc.HasRoom(w, r, slotNumber)
 }

@@ -147,6 +147,14 @@ func (sc *Scheduler) DescribeOccupant(blockedKey, key uint64) string {
 // ExplainGroupRefusal says why w cannot get copies of the instances of g for which needsCopy holds, and run all replicas of g.
 // It returns "" if it can. The result does not name w.
 func (sc *Scheduler) ExplainGroupRefusal(g *store.VolumeGroup, w *store.Worker, needsCopy func(*store.GroupInstance) bool) string {
+	if exclusion := sc.ExplainGroupExclusion(g, w, needsCopy); exclusion != "" {
+		return exclusion
+	}
+	return shortageDescriptions[sc.findGroupShortage(g, w)]
+}
+
+// ExplainGroupExclusion is ExplainGroupRefusal without the limits of FindShortage.
+func (sc *Scheduler) ExplainGroupExclusion(g *store.VolumeGroup, w *store.Worker, needsCopy func(*store.GroupInstance) bool) string {
 	if !sc.isReadOnly {
 		sc.store.Block.SearchCost += len(g.Instances) + len(g.Members)
 	}
@@ -165,12 +173,13 @@ func (sc *Scheduler) ExplainGroupRefusal(g *store.VolumeGroup, w *store.Worker, 
 			}
 		}
 	}
-	return shortageDescriptions[sc.findGroupShortage(g, w)]
+	return ""
 }
 
 // findGroupShortage checks whether the replicas of g fit on w together. A replica that is there already gives up its room.
 func (sc *Scheduler) findGroupShortage(g *store.VolumeGroup, w *store.Worker) Shortage {
 	var cpuMillis, memoryMiB int64
+	var added groupDemand
 	for _, member := range g.Members {
 		isCovered := member.Slot != 0 && g.HasMember(store.GroupMember{Service: member.Service, Revision: member.Revision})
 		if !restrictsGroup(g, member) || isCovered {
@@ -178,10 +187,11 @@ func (sc *Scheduler) findGroupShortage(g *store.VolumeGroup, w *store.Worker) Sh
 		}
 		s, demand, remaining := member.Service, member.Revision.Template.Demand, w
 		count, presentCount := int64(1), int64(s.TaskCounts.Get(w.Index))
+		isPresent := false
 		if sl := s.GetSlot(member.Slot); member.Slot == 0 {
 			count = max(int64(s.Replicas)-presentCount, 0)
 		} else if sl != nil && max(sl.TaskID, sl.PredecessorID) != 0 && store.GetWorkerIndex(max(sl.TaskID, sl.PredecessorID)) == w.Index {
-			remaining = w.CopyWithoutTask(max(sl.TaskID, sl.PredecessorID))
+			remaining, isPresent = w.CopyWithoutTask(max(sl.TaskID, sl.PredecessorID)), true
 			cpuMillis -= int64(remaining.Free.CPUMillis) - int64(w.Free.CPUMillis)
 			memoryMiB -= int64(remaining.Free.MemoryMiB) - int64(w.Free.MemoryMiB)
 		} else if s != g.Members[0].Service && s.GetMissingCount() > 0 {
@@ -190,6 +200,11 @@ func (sc *Scheduler) findGroupShortage(g *store.VolumeGroup, w *store.Worker) Sh
 		}
 		if kind := sc.FindShortage(remaining, member.Revision, member.Slot); kind != ShortageNone && count > 0 {
 			return kind
+		}
+		if !isPresent && count > 0 && !sc.store.IsBelowLevel6() {
+			if kind := sc.addGroupDemand(&added, w, member, count); kind != ShortageNone {
+				return kind
+			}
 		}
 		cpuMillis, memoryMiB = cpuMillis+count*int64(demand.CPUMillis), memoryMiB+count*int64(demand.MemoryMiB)
 	}

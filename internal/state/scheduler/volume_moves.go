@@ -18,6 +18,7 @@ func (sc *Scheduler) DescribeMove(key uint64) *api.VolumeMoveInfo {
 	return &api.VolumeMoveInfo{
 		TargetWorker: target.Spec.GetName(), Phase: move.Order.Phase, BandwidthLimit: move.Order.BandwidthLimit,
 		CopiedBytes: move.Progress.GetCopiedBytes(), TotalBytes: move.Progress.GetTotalBytes(), Message: sc.explainMove(move),
+		AwaitsJob: move.JobWaitClockMs != 0,
 	}
 }
 
@@ -41,13 +42,27 @@ func (sc *Scheduler) explainMove(move *statepb.MoveRecord) string {
 	if problem := move.Progress.GetProblem(); problem != "" {
 		return "worker " + source.Spec.GetName() + " keeps retrying: " + problem
 	}
-	if move.Obstacle != "" {
+	switch {
+	case move.Obstacle == "":
+		return ""
+	case sc.store.IsBelowLevel6():
 		return "the data is copied, but worker " + target.Spec.GetName() + " cannot take the tasks yet: " + move.Obstacle
 	}
-	return ""
+	return "the data is copied, but " + move.Obstacle
 }
 
-// explainSuspension says why the instance with key, for which IsSuspended holds, gets no task.
+// isAwaitingMove reports whether a slot with revision r and affinity is no job, and has its local volumes in a move with data.
+func (sc *Scheduler) isAwaitingMove(r *store.ParsedRevision, affinity Affinity) bool {
+	return !sc.store.IsBelowLevel6() && !r.Spec.GetJob() && affinity.instance != nil && sc.store.Catalog.FindMove(affinity.instance.Key) != nil
+}
+
+// isSuspendedFor reports whether a move keeps a new task of r off the instance with key. While it waits for the running jobs, no other
+// job starts, so that the wait ends.
+func (sc *Scheduler) isSuspendedFor(r *store.ParsedRevision, key uint64) bool {
+	return sc.store.Catalog.IsSuspended(key) || r.Spec.GetJob() && sc.store.Catalog.FindMove(key).GetJobWaitClockMs() != 0
+}
+
+// explainSuspension says why the instance with key, for which isSuspendedFor holds, gets no task.
 func (sc *Scheduler) explainSuspension(key uint64) string {
 	name, info := sc.store.Catalog.FormatInstanceName(key), sc.DescribeMove(key)
 	reason := fmt.Sprintf("volume %s is moving to worker %s", name, info.TargetWorker)

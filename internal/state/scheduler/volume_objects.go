@@ -77,7 +77,7 @@ func (sc objectPlacement) locateMounts(r *store.ParsedRevision, number uint32, m
 			// No command has checked the instance that the earlier revision would create.
 			return Affinity{IsRestricted: true, NeedsCurrentRevision: true, delayReason: "waiting for the scheduler"}
 		}
-		if sc.store.Catalog.IsSuspended(mount.Key) {
+		if sc.isSuspendedFor(r, mount.Key) {
 			return Affinity{IsRestricted: true, IsSuspended: true, delayReason: sc.explainSuspension(mount.Key)}
 		}
 		if store.IsLost(mount.Instance) {
@@ -354,6 +354,9 @@ func (sc objectPlacement) explainWriter(t *store.Task) string {
 }
 
 func (sc objectPlacement) explainPinnedTask(t *store.Task) string {
+	if t.IsStandby() {
+		return "reserves resources for a replica whose volumes are moving here, and never starts"
+	}
 	w, isPinned := sc.store.GetWorkerOf(t.ID), sc.IsPinnedTask(t)
 	if isPinned && w.Down && sc.store.ClassifyData(t.Template).WritesShared {
 		return sc.explainWriter(t)

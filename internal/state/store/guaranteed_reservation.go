@@ -6,11 +6,13 @@ import (
 	"github.com/quorate/quorate/internal/wire/statepb"
 )
 
-// NewGuaranteedReservation is NewReservation with ReservationRecord.is_guaranteed. It never returns nil.
-func NewGuaranteedReservation(workerIndex uint32, template *Template) *statepb.ReservationRecord {
-	reservation := cmp.Or(NewReservation(workerIndex, template), &statepb.ReservationRecord{WorkerIndex: workerIndex})
-	reservation.IsGuaranteed = true
-	return reservation
+// GuaranteeWorker gives the slot with number of s, which has no task, a reservation with ReservationRecord.is_guaranteed on the worker with
+// workerIndex. It has the amounts of reserved, which may be nil.
+func (st *Store) GuaranteeWorker(s *Service, number, workerIndex uint32, reserved *statepb.ReservationRecord) {
+	next := *s.GetSlot(number)
+	next.Reservation = cmp.Or(reserved.CloneVT(), &statepb.ReservationRecord{})
+	next.Reservation.WorkerIndex, next.Reservation.IsGuaranteed = workerIndex, true
+	st.WriteSlot(s, number, &next)
 }
 
 // CopyForGuaranteedSlot returns w for the checks of a task of template in the slot with number, or nil if that slot has no guaranteed
