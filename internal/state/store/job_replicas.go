@@ -20,7 +20,7 @@ func (st *Store) CanSlotRunAgain(s *Service, sl *Slot, mayHaveRun bool) bool {
 
 // canRunAgain is the rule for both. The old cluster may have run a restored replica, whatever this cluster knows of its task.
 func (st *Store) canRunAgain(s *Service, isRestored, mayHaveRun bool) bool {
-	return !isRestored && !(mayHaveRun && st.RunsJobAtMostOnce(s))
+	return !isRestored && (!mayHaveRun || !st.RunsJobAtMostOnce(s))
 }
 
 // ReplicaOutcome is what a job remembers of a replica that a scale-down has removed. Snapshots store these values.
