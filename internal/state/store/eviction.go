@@ -17,9 +17,6 @@ type Recovery struct {
 	StartClockMs, EndClockMs int64
 	// GraceMs is how long the recovery lasts after each return of an affected worker.
 	GraceMs int64
-	// StatusDeadlineClockMs and StatusReporterMask are the fields of FleetRecord.
-	StatusDeadlineClockMs int64
-	StatusReporterMask    uint32
 }
 
 // IsRecovering reports whether the grace period after a shared outage is running.

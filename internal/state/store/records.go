@@ -17,7 +17,6 @@ func (st *Store) MakeFleetRecord() *statepb.FleetRecord {
 		QueueSequence: st.Queues.Sequence, EvictionCredit: st.EvictionCredit, BusyBlocks: st.Level1BusyBlocks,
 		BusyUntilClockMs: st.BusyUntilClockMs, RemovedServiceVersion: st.RemovedServiceVersion, RemovalCount: st.Trees.Removals.count,
 		RecoveryStartClockMs: st.Recovery.StartClockMs, RecoveryEndClockMs: st.Recovery.EndClockMs, RecoveryGraceMs: st.Recovery.GraceMs,
-		StatusDeadlineClockMs: st.Recovery.StatusDeadlineClockMs, StatusReporterMask: st.Recovery.StatusReporterMask,
 		HasWideIndexes: st.Trees.isWide, SubnetOffset: st.subnetOffset, Network: st.Network, PeerScan: st.PeerScan, RouteScanCursor: st.routeScanCursor,
 		VolumeLocationCount: uint64(st.Volumes.locations.Len()), VolumeClaimCount: uint64(st.CountClaims()),
 		WaiterScanCursor: st.Volumes.Scan.Cursor, IsWaiterScanRequested: st.Volumes.Scan.IsRequested,
@@ -39,10 +38,7 @@ func (st *Store) LoadFleetRecord(record *statepb.FleetRecord) {
 	st.Trees.isWide = record.GetHasWideIndexes()
 	st.Priorities.Record = record.GetPreemption()
 	st.Network = cmp.Or(record.GetNetwork(), st.Network)
-	st.Recovery = Recovery{
-		StartClockMs: record.GetRecoveryStartClockMs(), EndClockMs: record.GetRecoveryEndClockMs(), GraceMs: record.GetRecoveryGraceMs(),
-		StatusDeadlineClockMs: record.GetStatusDeadlineClockMs(), StatusReporterMask: record.GetStatusReporterMask(),
-	}
+	st.Recovery = Recovery{record.GetRecoveryStartClockMs(), record.GetRecoveryEndClockMs(), record.GetRecoveryGraceMs()}
 }
 
 // MakeWorkerRecord returns the record of w, without its tasks.
