@@ -291,6 +291,9 @@ func (m *Manager) runMaintenanceLoop(ctx context.Context) {
 				}
 				if now.Sub(advancedAt) < maxCommitStall && now.After(nextScanAt) {
 					nextScanAt = now.Add(min(time.Duration(committed.State.Fleet().CountWorkers())*scanPausePerWorker, maxScanPause))
+					if m.dispatcher.MayHaveHeldWorkers() {
+						m.witness.RestartTimeouts(now)
+					}
 					if m.witness.ScanWorkers(committed.State, now) {
 						m.metrics.overloadedScans.Inc()
 					}

@@ -18,6 +18,7 @@ import (
 	"log/slog"
 	"net"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -84,7 +85,7 @@ func (u *uplink) GetPublicKey() certificate.PublicKey { return u.managerKey }
 // ErrManagerReplaced ends Run when the owner has left the manager set.
 var ErrManagerReplaced = errors.New("the concentrator's manager has been replaced")
 
-var errManagerOutage = errors.New("the manager has been unreachable for " + maxManagerOutage.String())
+var errManagerOutage = errors.New("the manager has been unreachable for " + link.MaxTrunkOutage.String())
 
 // New returns a concentrator that has not connected yet.
 func New(config Config) (*Concentrator, error) {
@@ -161,8 +162,8 @@ func (c *Concentrator) setUplink(current *uplink, trust *certificate.Trust, dial
 
 // maintainUplink redials the manager until ctx ends or the manager has left the set.
 func (c *Concentrator) maintainUplink(ctx context.Context) error {
-	trust, retirePrevious := c.config.Trust, func() {}
-	defer func() { retirePrevious() }()
+	trust, retirePrevious := c.config.Trust, func(error) {}
+	defer func() { retirePrevious(nil) }()
 	// A refusal after a broken connection has another cause, so each kind is logged once for each outage.
 	var hasLoggedFailure, hasLoggedRefusal bool
 	for delay := minRedialDelay; ctx.Err() == nil; delay = min(2*delay, maxRedialDelay) {
@@ -181,7 +182,7 @@ func (c *Concentrator) maintainUplink(ctx context.Context) error {
 			opened.retired, opened.retire = context.WithCancelCause(context.Background())
 			opened.replica = newDirectoryReplica(c.polls, c.config.Logger)
 			c.setUplink(opened, trust, nil)
-			retirePrevious()
+			retirePrevious(nil)
 			c.config.Logger.Info("connected to the manager", "epoch", trust.Current().Epoch())
 			err = opened.runWithReplica(ctx, c.config.Key.Public())
 			retirePrevious, delay = opened.startOutage(), minRedialDelay
@@ -189,8 +190,11 @@ func (c *Concentrator) maintainUplink(ctx context.Context) error {
 		}
 		c.setUplink(nil, trust, err)
 		hasLogged := &hasLoggedFailure
-		if _, isRefusal := errors.AsType[*link.RefusalError](err); isRefusal {
-			hasLogged = &hasLoggedRefusal
+		if refusal, isRefusal := errors.AsType[*link.RefusalError](err); isRefusal {
+			if hasLogged = &hasLoggedRefusal; strings.HasSuffix(refusal.Reason, link.UnknownConcentratorReason) {
+				// The manager runs, and expects the workers on another path.
+				retirePrevious(errManagerOutage)
+			}
 		}
 		if ctx.Err() == nil && !*hasLogged {
 			*hasLogged = true
@@ -211,12 +215,12 @@ func (u *uplink) runWithReplica(ctx context.Context, ownKey certificate.PublicKe
 	return u.Run(ctx, nil)
 }
 
-// startOutage retires the uplink, whose trunk has ended, after maxManagerOutage or when retireNow is called.
-func (u *uplink) startOutage() (retireNow func()) {
-	timer := time.AfterFunc(maxManagerOutage, func() { u.retire(errManagerOutage) })
-	return func() {
+// startOutage retires the uplink, whose trunk has ended, after link.MaxTrunkOutage or when retireNow is called.
+func (u *uplink) startOutage() (retireNow func(cause error)) {
+	timer := time.AfterFunc(link.MaxTrunkOutage, func() { u.retire(errManagerOutage) })
+	return func(cause error) {
 		timer.Stop()
-		u.retire(nil)
+		u.retire(cause)
 	}
 }
 

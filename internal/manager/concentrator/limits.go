@@ -14,9 +14,6 @@ const (
 	maxUplinkDelay = 500 * time.Millisecond
 	// maxGreetingDelay is how long a worker's greeting waits for the manager. The worker's timeout is 5 s.
 	maxGreetingDelay = 4500 * time.Millisecond
-	// maxManagerOutage is how long the workers' connections are kept without a trunk. It covers a restart, and is well below
-	// the time for which the manager reports that it is degraded.
-	maxManagerOutage = 20 * time.Second
 	// The restarts of the streams are spread over restartDelayPerWorker times their number, so that no queue of a network
 	// interface overflows.
 	restartDelayPerWorker = 100 * time.Microsecond

@@ -3,7 +3,9 @@ package dispatcher
 import (
 	"bytes"
 	"context"
+	"errors"
 	"sync"
+	"time"
 
 	"github.com/quorate/quorate/internal/async/panics"
 	"github.com/quorate/quorate/internal/manager/statestore"
@@ -83,7 +85,10 @@ func (w *concentratedWorker) HandleMessage(message transport.Encoded) {
 }
 
 // HandleEnd implements trunk.Handler.
-func (w *concentratedWorker) HandleEnd(error) {
+func (w *concentratedWorker) HandleEnd(cause error) {
+	if errors.Is(cause, trunk.ErrEnded) {
+		w.session.dispatcher.config.Witness.SuspendTimeout(w.stream.PeerKey(), time.Now().Add(link.MaxTrunkOutage))
+	}
 	w.session.cancel()
 	w.mutex.Lock()
 	defer w.mutex.Unlock()

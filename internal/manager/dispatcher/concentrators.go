@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/samber/lo"
 
@@ -30,7 +31,7 @@ func (d *Dispatcher) ServeConcentrator(ctx context.Context, connection transport
 	err := link.Accept(connection, status.Trust, func() error {
 		isListed := func(listed Concentrator) bool { return listed.Key == key }
 		if !slices.ContainsFunc(d.config.Concentrators, isListed) {
-			return fmt.Errorf("key %s is not that of one of this manager's concentrators", key)
+			return fmt.Errorf("key %s %s", key, link.UnknownConcentratorReason)
 		}
 		d.waitForSnapshot(ctx)
 		if d.config.States.GetLatest() == nil {
@@ -111,3 +112,8 @@ func (d *Dispatcher) IsDegraded() bool { return d.canUseConcentrators() && d.tru
 
 // CountMissingConcentrators returns the number of Config.Concentrators without an open trunk.
 func (d *Dispatcher) CountMissingConcentrators() int { return d.trunks.countMissing() }
+
+// MayHaveHeldWorkers reports whether a concentrator may still hold connections from before this manager's start, whose heartbeats it drops.
+func (d *Dispatcher) MayHaveHeldWorkers() bool {
+	return d.trunks.countMissing() > 0 && time.Since(d.trunks.createdAt) < link.MaxTrunkOutage
+}

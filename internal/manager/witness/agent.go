@@ -33,6 +33,7 @@ type agentObservation struct {
 
 	// These are of the last heartbeat.
 	lastSeenAt           time.Time
+	suspendedUntil       time.Time
 	unresponsiveManagers uint32
 	hasLateReply         bool
 	// leaseLostAt is the time of the first of the consecutive heartbeats that report no lease.
@@ -104,7 +105,7 @@ func (w *Witness) RecordHeartbeat(key certificate.PublicKey, instanceID uint64, 
 	if permitsLease(o.unresponsiveManagers) {
 		o.leaseLostAt = now
 	}
-	o.lastSeenAt, o.unresponsiveManagers = now, heartbeat.GetUnresponsiveManagers()
+	o.lastSeenAt, o.suspendedUntil, o.unresponsiveManagers = now, time.Time{}, heartbeat.GetUnresponsiveManagers()
 	o.condition.LacksEngine, o.problem = heartbeat.GetLacksEngine(), spec.NormalizeProblem(heartbeat.GetProblem())
 	kind := heartbeat.GetAppliedTunnel()
 	if o.tunnel != nil && kind != o.tunnel.AppliedKind && (kind == api.TunnelKind_TUNNEL_KIND_WIREGUARD || kind == api.TunnelKind_TUNNEL_KIND_VXLAN) {

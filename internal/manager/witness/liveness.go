@@ -50,7 +50,7 @@ func (w *Witness) ScanWorkers(committed *state.State, now time.Time) (isOverload
 		if permitsLease(observed.unresponsiveManagers & servingMask) {
 			observed.reachedQuorumAt = now
 		}
-		observedAge, lastSeenAge := min(graceAge, now.Sub(observed.firstScanAt)), now.Sub(observed.lastSeenAt)
+		observedAge, lastSeenAge := min(graceAge, now.Sub(observed.firstScanAt), now.Sub(observed.suspendedUntil)), now.Sub(observed.lastSeenAt)
 		if observed.hasLateReply && lastSeenAge < overloadHeartbeatTimeout {
 			lateCount++
 		}
@@ -88,6 +88,23 @@ func (w *Witness) ScanWorkers(committed *state.State, now time.Time) (isOverload
 		}
 	}
 	return w.overload.recordLateWorkers(lateCount, workers.CountWorkers(), now)
+}
+
+// SuspendTimeout starts the heartbeat timeout of the worker with key at until, unless a heartbeat arrives first. A concentrator without
+// a trunk keeps the worker's connection that long, so the worker has no reason to look for another path.
+func (w *Witness) SuspendTimeout(key certificate.PublicKey, until time.Time) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if observed := w.observations[key]; observed != nil {
+		observed.suspendedUntil = until
+	}
+}
+
+// RestartTimeouts starts the heartbeat timeouts of all workers again at now.
+func (w *Witness) RestartTimeouts(now time.Time) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.graceStartedAt = now
 }
 
 // permitsLease reports whether a quorum remains without the managers in unresponsiveMask.

@@ -40,6 +40,8 @@ type Options struct {
 	Concentrators int
 	// WrapConcentrated, if set, is the inprocess.Concentrator.WrapConnection of the first concentrator of the first manager.
 	WrapConcentrated func(connection net.Conn, isTrunk bool) net.Conn
+	// WrapTrunks, if set, replaces WrapConcentrated, and wraps the trunk of every concentrator.
+	WrapTrunks func(managerIndex int, connection net.Conn) net.Conn
 	// ProcessDriver selects the process driver instead of the memory driver.
 	ProcessDriver bool
 	// AllowCommands lets the process driver run the commands of specs.
@@ -102,11 +104,18 @@ func Start(t testing.TB, options Options) *Cluster {
 	require.NoError(t, err)
 	t.Cleanup(c.nodes.Close)
 	c.LocalCluster = c.nodes.LocalCluster
-	for _, created := range c.nodes.Managers {
+	for index, created := range c.nodes.Managers {
 		for range options.Concentrators {
 			owned, err := created.CreateConcentrator()
 			require.NoError(t, err)
-			if owned == c.nodes.Managers[0].Concentrators[0] {
+			if options.WrapTrunks != nil {
+				owned.WrapConnection = func(connection net.Conn, isTrunk bool) net.Conn {
+					if isTrunk {
+						return options.WrapTrunks(index, connection)
+					}
+					return connection
+				}
+			} else if owned == c.nodes.Managers[0].Concentrators[0] {
 				owned.WrapConnection = options.WrapConcentrated
 			}
 			require.NoError(t, owned.Start())

@@ -1,12 +1,11 @@
 package link
 
 import (
+	"bytes"
 	"context"
 	"errors"
-	"fmt"
 	"math/rand/v2"
 	"slices"
-	"time"
 
 	"golang.org/x/time/rate"
 
@@ -14,8 +13,7 @@ import (
 	"github.com/quorate/quorate/internal/wire/transport"
 )
 
-// A worker tries each concentrator of a manager once, and then the manager itself. The manager signs the TLS handshake on
-// every path, so an address needs no trust.
+// The manager signs the TLS handshake on every path, so the address of a concentrator needs no trust.
 
 var errReferred = errors.New("the manager accepts this worker only through a concentrator")
 
@@ -24,8 +22,8 @@ type concentratorList struct {
 	// untried holds those of addresses that the next dials use, from its end.
 	addresses, untried []string
 	failedDials        *rate.Limiter
-	// rebalanceTimer, unless nil, closes the current connection.
-	rebalanceTimer *time.Timer
+	// stopRebalancing, unless nil, ends the goroutine of startRebalancing. It returns the address for which that has closed the connection, or "".
+	stopRebalancing func() string
 }
 
 // newConcentratorList returns nil unless channel is that of workers.
@@ -52,60 +50,67 @@ func (l *concentratorList) startRound(excluded string) {
 	rand.Shuffle(len(l.untried), func(first, second int) { l.untried[first], l.untried[second] = l.untried[second], l.untried[first] })
 }
 
-func (l *concentratorList) canDial() bool { return len(l.untried) > 0 && l.failedDials.Tokens() >= 1 }
+// hasAddresses and canDial accept a nil list.
+func (l *concentratorList) hasAddresses() bool { return l != nil && len(l.addresses) > 0 }
 
-func (l *concentratorList) startRebalanceTimer(connection transport.Stream, maxLifetime time.Duration) {
-	if len(l.addresses) > 0 {
-		l.rebalanceTimer = time.AfterFunc(addJitter(maxLifetime), connection.Close)
-	}
+func (l *concentratorList) canDial() bool {
+	return l != nil && len(l.untried) > 0 && l.failedDials.Tokens() >= 1
 }
 
-// stopRebalanceTimer is called when the connection has ended. l may be nil.
-func (l *concentratorList) stopRebalanceTimer() {
-	if l == nil || l.rebalanceTimer == nil {
+func (l *concentratorList) takeUntried() string {
+	last := len(l.untried) - 1
+	address := l.untried[last]
+	l.untried = l.untried[:last]
+	return address
+}
+
+// recordConnectionEnd makes the next search begin with the concentrator for which the connection was closed. l may be nil.
+func (l *concentratorList) recordConnectionEnd() {
+	if l == nil || l.stopRebalancing == nil {
 		return
 	}
-	if !l.rebalanceTimer.Stop() {
-		// The concentrator has not failed.
-		l.startRound("")
+	if address := l.stopRebalancing(); address != "" {
+		l.startRound(address)
+		l.untried = append(l.untried, address)
 	}
-	l.rebalanceTimer = nil
+	l.stopRebalancing = nil
 }
 
-// dialConcentratorOrManager makes the next attempt to connect to the manager at d.index.
-func (d *dialer) dialConcentratorOrManager(ctx context.Context, sent greeting) (transport.Stream, error) {
-	list := d.concentrators
-	if list == nil {
-		return d.dialDirectlyOrForwarded(ctx, sent)
-	}
-	if !list.canDial() {
-		sent.hasTriedConcentrators = len(list.addresses) > 0
-		stream, err := d.dialDirectlyOrForwarded(ctx, sent)
-		list.startRound("")
-		if err == nil {
-			list.startRebalanceTimer(stream, maxFallbackLifetime)
-		}
-		if !errors.Is(err, errReferred) || !list.canDial() {
-			return stream, err
-		}
-	}
-	return d.dialConcentrator(ctx, sent)
+func (d *dialer) dialConcentrator(ctx context.Context, address string) (transport.Stream, error) {
+	return d.config.Network.Dial(transport.WithConcentratorDial(ctx, d.index), address, d.config.Channel, d.key)
 }
 
-func (d *dialer) dialConcentrator(ctx context.Context, sent greeting) (transport.Stream, error) {
-	list := d.concentrators
-	address := list.untried[len(list.untried)-1]
-	server := &api.Manager{Address: address, SigningKey: sent.trust.Current().Set().Managers[d.index].SigningKey}
-	stream, err := dialManager(transport.WithConcentratorDial(ctx, d.index), d.config.Network, d.config.Channel, d.key, sent, server)
-	switch {
-	case err == nil:
-		// If the connection breaks, this concentrator may be frozen or cut off, and another dial would outlast the lease.
-		list.startRound(address)
-		list.startRebalanceTimer(stream, maxConcentratedLifetime)
-	case !hasReachedManager(err):
-		list.failedDials.Allow()
-		list.untried = slices.DeleteFunc(list.untried, func(untried string) bool { return untried == address })
-		err = fmt.Errorf("concentrator %s: %w", QuoteRemoteText(address), err)
+// startRebalancing spreads the fleet over the concentrators that have returned. From time to time it dials one at random, and closes
+// the connection on path only if manager has signed that handshake.
+func (d *dialer) startRebalancing(ctx context.Context, path handshake, manager *api.Manager) {
+	interval, addresses, selected := maxConcentratedLifetime, d.concentrators.addresses, make(chan string, 1)
+	if path.concentrator == "" {
+		interval = maxFallbackLifetime
 	}
-	return stream, err
+	// The connection can outlive the epoch of ctx.
+	ctx, cancel := context.WithCancel(context.WithoutCancel(ctx))
+	d.concentrators.stopRebalancing = func() string {
+		cancel()
+		return <-selected
+	}
+	go func() {
+		defer close(selected)
+		for sleepWithJitter(ctx, interval) {
+			address := addresses[rand.N(len(addresses))]
+			dialCtx, cancelDial := context.WithTimeout(ctx, dialTimeout)
+			probe, err := d.dialConcentrator(dialCtx, address)
+			if cancelDial(); err == nil && closeProbe(probe, manager) {
+				selected <- address
+				path.stream.Close()
+				return
+			}
+		}
+	}()
+}
+
+// closeProbe reports whether manager has signed the handshake of probe.
+func closeProbe(probe transport.Stream, manager *api.Manager) bool {
+	defer probe.Close()
+	peerKey := probe.PeerKey()
+	return bytes.Equal(peerKey[:], manager.SigningKey)
 }

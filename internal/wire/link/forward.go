@@ -1,12 +1,10 @@
 package link
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
 	"net"
-	"time"
 
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/wire/streampb"
@@ -16,42 +14,11 @@ import (
 // A dialer without a path to one manager can have another, the forwarder, carry its connection. TLS and the check of
 // the key remain end to end, so a forwarder can only delay or end a connection that the dialer would not have otherwise.
 
-// dialDirectlyOrForwarded opens a connection to the manager at d.index.
-func (d *dialer) dialDirectlyOrForwarded(ctx context.Context, sent greeting) (transport.Stream, error) {
-	if d.unreachableSince.IsZero() {
-		d.unreachableSince = time.Now()
-	}
-	stream, err := dialManager(ctx, d.config.Network, d.config.Channel, d.key, sent, sent.trust.Current().Set().Managers[d.index])
-	if hasReachedManager(err) {
-		d.unreachableSince = time.Time{}
-		return stream, err
-	}
-	if d.config.ListForwarders == nil || time.Since(d.unreachableSince) < forwardDelay {
-		return nil, err
-	}
-	forwarders := d.config.ListForwarders(d.index)
-	if len(forwarders) == 0 {
-		return nil, err
-	}
-	// The forwarders take turns, since one may be faulty or lack a path too.
-	d.unreachableSince, d.forwardCount = time.Now(), d.forwardCount+1
-	if stream, forwardErr := d.dialForwarded(ctx, sent, forwarders[d.forwardCount%len(forwarders)]); hasReachedManager(forwardErr) {
-		return stream, forwardErr
-	}
-	return nil, err
-}
-
-func hasReachedManager(dialErr error) bool {
-	return dialErr == nil || errors.Is(dialErr, errReferred) || errors.As(dialErr, new(*RefusalError)) || errors.As(dialErr, new(*ReconfigurationError))
-}
-
-func (d *dialer) dialForwarded(ctx context.Context, sent greeting, forwarder int) (transport.Stream, error) {
-	network, channel, key, managers := d.config.Network, d.config.Channel, d.key, sent.trust.Current().Set().Managers
+// dialForwarded runs the TLS handshake with the manager at d.index through forwarder. epochDone is closed when the epoch of trust ends.
+func (d *dialer) dialForwarded(ctx context.Context, epochDone <-chan struct{}, trust *certificate.Trust, forwarder int) (transport.Stream, error) {
+	network, channel, key, managers := d.config.Network, d.config.Channel, d.key, trust.Current().Set().Managers
 	target := managers[d.index]
-	// A forwarder that stalls must not delay the next direct dial for long.
-	dialCtx, cancelDial := context.WithTimeout(ctx, dialTimeout)
-	defer cancelDial()
-	carrier, err := Dial(dialCtx, network, transport.ChannelForward, key, sent.trust, managers[forwarder])
+	carrier, err := Dial(ctx, network, transport.ChannelForward, key, trust, managers[forwarder])
 	if errors.As(err, new(*RefusalError)) {
 		return nil, fmt.Errorf("manager %d forwards no connection: %v", forwarder, err) //nolint:errorlint // The refusal is not the target's.
 	}
@@ -60,7 +27,7 @@ func (d *dialer) dialForwarded(ctx context.Context, sent greeting, forwarder int
 	}
 	carrier.Send(&streampb.ForwardRequest{ManagerIndex: uint32(d.index)})
 	local, remote := net.Pipe()
-	// The connection can outlive the epoch of ctx.
+	// The connection outlives ctx.
 	connectionCtx, cancel := context.WithCancel(context.WithoutCancel(ctx))
 	go func() {
 		defer cancel()
@@ -69,21 +36,26 @@ func (d *dialer) dialForwarded(ctx context.Context, sent greeting, forwarder int
 	go func() {
 		// With the target's connection and its own, a faulty forwarder could end the lease of a worker whose path has returned.
 		for sleepWithJitter(connectionCtx, directProbeInterval) {
-			if probe, err := network.Dial(connectionCtx, target.Address, channel, key); err == nil {
-				peerKey := probe.PeerKey()
-				// After a reconfiguration, the target has another key.
-				if probe.Close(); bytes.Equal(peerKey[:], target.SigningKey) || ctx.Err() != nil {
-					carrier.Close()
-				}
+			// After a reconfiguration, the target has another key.
+			if probe, err := network.Dial(connectionCtx, target.Address, channel, key); err == nil && (closeProbe(probe, target) || isClosed(epochDone)) {
+				carrier.Close()
 			}
 		}
 	}()
-	forwarded := transport.NewNetwork(func(context.Context, string) (net.Conn, error) { return local, nil })
-	stream, err := dialManager(dialCtx, forwarded, channel, key, sent, target)
+	stream, err := transport.NewNetwork(func(context.Context, string) (net.Conn, error) { return local, nil }).Dial(ctx, target.Address, channel, key)
 	if err != nil {
 		_ = local.Close()
 	}
 	return stream, err
+}
+
+func isClosed(done <-chan struct{}) bool {
+	select {
+	case <-done:
+		return true
+	default:
+		return false
+	}
 }
 
 // ReceiveForwardRequest returns the address to which the dialer of a greeted Forward stream asks to be connected.

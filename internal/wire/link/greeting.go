@@ -30,6 +30,9 @@ const UnknownKeyReason = "is not the key of an operator or of a valid join token
 // UnknownWorkerReason ends the refusal of a key that is not a worker's.
 const UnknownWorkerReason = "is not the key of a worker"
 
+// UnknownConcentratorReason ends the refusal of a key that is not in the manager's list of concentrators.
+const UnknownConcentratorReason = "is not that of one of this manager's concentrators"
+
 // ReconfigurationError reports that the dialed manager set has been replaced.
 type ReconfigurationError struct {
 	// Trust extends the dialer's chain by the verified reconfigurations.
@@ -95,33 +98,32 @@ func Dial(
 	ctx context.Context, network transport.Network, channel transport.Channel,
 	key *certificate.PrivateKey, trust *certificate.Trust, manager *api.Manager,
 ) (transport.Stream, error) {
-	return dialManager(ctx, network, channel, key, greeting{trust: trust}, manager)
-}
-
-func dialManager(
-	ctx context.Context, network transport.Network, channel transport.Channel, key *certificate.PrivateKey, sent greeting, manager *api.Manager,
-) (transport.Stream, error) {
 	dialCtx, cancel := context.WithTimeout(ctx, dialTimeout)
 	defer cancel()
 	stream, err := network.Dial(dialCtx, manager.Address, channel, key)
 	if err != nil {
 		return nil, err
 	}
-	if chain := sent.trust.ListReconfigurationsSince(max(sent.trust.Current().Epoch()-1, 1)); channel == transport.ChannelClient &&
+	return keepIfAccepted(stream, greeting{trust: trust}.greetNewConnection(ctx, stream, channel, manager))
+}
+
+// greetNewConnection greets manager, and checks its key. It closes stream if it returns an error.
+func (g greeting) greetNewConnection(ctx context.Context, stream transport.Stream, channel transport.Channel, manager *api.Manager) error {
+	if chain := g.trust.ListReconfigurationsSince(max(g.trust.Current().Epoch()-1, 1)); channel == transport.ChannelClient &&
 		len(chain) > 0 && chain[0].SizeVT() <= maxHelloReconfigurationBytes {
-		sent.lastReconfiguration = chain[0]
+		g.lastReconfiguration = chain[0]
 	}
-	if err := sent.greetManager(ctx, stream, func(*streampb.Welcome) error {
+	err := g.greetManager(ctx, stream, func(*streampb.Welcome) error {
 		if peerKey := stream.PeerKey(); !bytes.Equal(peerKey[:], manager.SigningKey) {
 			return fmt.Errorf("the server has key %s, which is not this manager's key in epoch %d of cluster %s",
-				peerKey, sent.trust.Current().Epoch(), sent.trust.ClusterID())
+				peerKey, g.trust.Current().Epoch(), g.trust.ClusterID())
 		}
 		return nil
-	}); err != nil {
+	})
+	if err != nil {
 		stream.Close()
-		return nil, err
 	}
-	return stream, nil
+	return err
 }
 
 // greeting is what a dialer says in streampb.Hello.

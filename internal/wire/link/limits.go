@@ -8,6 +8,10 @@ const (
 
 	// dialTimeout bounds the TCP connection and the TLS handshake.
 	dialTimeout = 5 * time.Second
+	// pathDelay is how long a worker waits for the handshake on one path before it also dials the next. After fallbackPathDelays of
+	// those it dials the manager itself. With the 3.5 s in which it detects a silent concentrator, that is within the heartbeat timeout.
+	pathDelay          = time.Second
+	fallbackPathDelays = 2
 	// greetingTimeout bounds the wait for Hello and for Welcome.
 	greetingTimeout = 5 * time.Second
 	// minBackoff and maxBackoff bound the delay before a reconnection. A stream that lasts maxBackoff resets it.
@@ -58,9 +62,12 @@ const (
 	// MaxConcentrators is the number of concentrators of one manager, and MaxAddressBytes the length of an address.
 	MaxConcentrators = 16
 	MaxAddressBytes  = 255
+	// MaxTrunkOutage is how long a concentrator keeps the workers' connections without a trunk. It covers a restart of the manager,
+	// and is well below the time for which that reports that it is degraded.
+	MaxTrunkOutage = 20 * time.Second
 	// A manager can name any address, so after MaxConcentrators failed dials a worker makes one in failedDialInterval.
 	failedDialInterval = 5 * time.Second
-	// A worker selects a concentrator again after at least half of these times, which spreads the fleet over those that
+	// A worker probes a concentrator after at least half of these times, which spreads the fleet over those that
 	// have returned. The first applies to a connection to a manager that has concentrators.
 	maxFallbackLifetime     = 2 * time.Minute
 	maxConcentratedLifetime = time.Hour

@@ -104,7 +104,7 @@ type dialer struct {
 	key        *certificate.PrivateKey
 	// expiryTimer closes a connection that has outlived the epoch of its TLS handshake.
 	expiryTimer *time.Timer
-	// unreachableSince is zero, or the start of the failed direct dials since the last of forwardCount forwarded ones.
+	// unreachableSince is zero, or the start of the failed dials since the last of forwardCount forwarded ones.
 	unreachableSince time.Time
 	forwardCount     int
 	// hasConnected is set by the first stream.
@@ -127,7 +127,7 @@ func (d *dialer) closeConnection() {
 		d.expiryTimer.Stop()
 	}
 	d.connection, d.expiryTimer = nil, nil
-	d.concentrators.stopRebalanceTimer()
+	d.concentrators.recordConnectionEnd()
 }
 
 // maintainStream redials until ctx ends. It passes a *ReconfigurationError to endEpoch.
@@ -198,8 +198,12 @@ func (d *dialer) openStream(ctx context.Context, trust *certificate.Trust) (err 
 	managers, sent := trust.Current(), greeting{trust: trust, supportsRebinding: true, concentrators: d.concentrators}
 	if d.connection == nil {
 		manager := managers.Set().Managers[d.index]
+		if d.concentrators != nil && d.address != manager.Address {
+			// The concentrators belong to the manager that this one has replaced.
+			d.concentrators.setAddresses(nil)
+		}
 		d.address, d.key = manager.Address, d.config.GetKey()
-		d.connection, err = d.dialConcentratorOrManager(ctx, sent)
+		d.connection, err = d.dialAnyPath(ctx, sent)
 		return err
 	}
 	peerKey := d.connection.PeerKey()

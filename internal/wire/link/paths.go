@@ -1,0 +1,195 @@
+package link
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/internal/wire/transport"
+)
+
+// A worker has several paths to a manager: its concentrators, its own address, and the forwarders. A path that drops packets fails
+// only after dialTimeout, which is half of the heartbeat timeout, so the handshakes of a search overlap. The greetings do not,
+// because a manager closes a worker's stream when it accepts a newer one.
+
+// handshake is the outcome of the TLS handshake on one path.
+type handshake struct {
+	// concentrator is the path's address, or empty if the path is direct or forwarded.
+	concentrator string
+	isForwarded  bool
+	stream       transport.Stream
+	err          error
+}
+
+// pathSearch is one attempt to connect to a manager.
+type pathSearch struct {
+	*dialer
+	sent    greeting
+	manager *api.Manager
+	// epochDone is closed when the epoch of the search ends.
+	epochDone <-chan struct{}
+
+	handshakes chan handshake
+	running    sync.WaitGroup
+	// pendingCount is the number of handshakes that have not been received from the channel.
+	pendingCount                                   int
+	hasDialedManager, hasAskedForwarder, hasWaited bool
+}
+
+// dialAnyPath opens a connection to the manager at d.index.
+func (d *dialer) dialAnyPath(ctx context.Context, sent greeting) (transport.Stream, error) {
+	stream, err := d.searchPaths(ctx, sent)
+	if errors.Is(err, errReferred) && d.concentrators.canDial() {
+		return d.searchPaths(ctx, sent)
+	}
+	return stream, err
+}
+
+// searchPaths dials one concentrator after the other, each when the previous one has failed or taken a path delay. It dials the
+// manager when they are used up, or after fallbackPathDelays. If every path fails, the error is that of the manager's own address.
+func (d *dialer) searchPaths(ctx context.Context, sent greeting) (_ transport.Stream, directErr error) {
+	s := &pathSearch{dialer: d, sent: sent, manager: sent.trust.Current().Set().Managers[d.index], epochDone: ctx.Done(), handshakes: make(chan handshake)}
+	dialCtx, cancel := context.WithCancel(ctx)
+	defer s.running.Wait()
+	defer cancel()
+	if d.unreachableSince.IsZero() {
+		d.unreachableSince = time.Now()
+	}
+	ticker := time.NewTicker(d.getPathDelay())
+	defer ticker.Stop()
+	s.startNextPath(dialCtx)
+	for tickCount := 0; s.pendingCount > 0 || s.startForwardedPath(dialCtx); {
+		select {
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		case <-ticker.C:
+			tickCount++
+			s.hasWaited = tickCount >= fallbackPathDelays
+			s.startNextPath(dialCtx)
+			s.startForwardedPath(dialCtx)
+		case path := <-s.handshakes:
+			s.pendingCount--
+			err := s.greetOnPath(ctx, path)
+			if hasReachedManager(err) {
+				d.unreachableSince = time.Time{}
+				// A manager without room for the worker refers it to the concentrators, whose handshakes may yet complete.
+				if !errors.Is(err, errReferred) || s.pendingCount == 0 {
+					s.finishSearch(ctx, path, err)
+					return keepIfAccepted(path.stream, err)
+				}
+			}
+			if path.concentrator == "" && !path.isForwarded {
+				directErr = err
+			}
+			s.startNextPath(dialCtx)
+		}
+	}
+	s.finishSearch(ctx, handshake{}, directErr)
+	return nil, directErr
+}
+
+// getPathDelay lets the handshakes of a starting fleet overlap less, because further ones would only add to an overload.
+func (d *dialer) getPathDelay() time.Duration {
+	if d.isServerOverloaded && !d.hasConnected {
+		return dialTimeout
+	}
+	return pathDelay
+}
+
+// startNextPath does nothing once the manager's own address has been dialed.
+func (s *pathSearch) startNextPath(ctx context.Context) {
+	switch {
+	case s.hasDialedManager:
+	case !s.hasWaited && s.concentrators.canDial():
+		address := s.concentrators.takeUntried()
+		s.startHandshake(ctx, handshake{concentrator: address}, func(ctx context.Context) (transport.Stream, error) {
+			return s.dialConcentrator(ctx, address)
+		})
+	default:
+		s.hasDialedManager = true
+		s.startHandshake(ctx, handshake{}, func(ctx context.Context) (transport.Stream, error) {
+			return s.config.Network.Dial(ctx, s.manager.Address, s.config.Channel, s.key)
+		})
+	}
+}
+
+// startForwardedPath reports whether it has asked a forwarder, which it does after each forwardDelay without the manager, and once in a search.
+func (s *pathSearch) startForwardedPath(ctx context.Context) bool {
+	if s.config.ListForwarders == nil || s.hasAskedForwarder || s.unreachableSince.IsZero() || time.Since(s.unreachableSince) < forwardDelay {
+		return false
+	}
+	forwarders := s.config.ListForwarders(s.index)
+	if len(forwarders) == 0 {
+		return false
+	}
+	// The forwarders take turns, since one may be faulty or lack a path too.
+	s.unreachableSince, s.forwardCount, s.hasAskedForwarder = time.Now(), s.forwardCount+1, true
+	forwarder := forwarders[s.forwardCount%len(forwarders)]
+	s.startHandshake(ctx, handshake{isForwarded: true}, func(ctx context.Context) (transport.Stream, error) {
+		return s.dialForwarded(ctx, s.epochDone, s.sent.trust, forwarder)
+	})
+	return true
+}
+
+func (s *pathSearch) startHandshake(ctx context.Context, path handshake, dial func(context.Context) (transport.Stream, error)) {
+	s.pendingCount++
+	s.running.Go(func() {
+		dialCtx, cancel := context.WithTimeout(ctx, dialTimeout)
+		defer cancel()
+		path.stream, path.err = dial(dialCtx)
+		select {
+		case s.handshakes <- path:
+		case <-ctx.Done():
+			if path.err == nil {
+				path.stream.Close()
+			}
+		}
+	})
+}
+
+// greetOnPath closes the stream of path unless the manager accepts it.
+func (s *pathSearch) greetOnPath(ctx context.Context, path handshake) error {
+	err := path.err
+	if err == nil {
+		sent := s.sent
+		sent.hasTriedConcentrators = path.concentrator == "" && s.concentrators.hasAddresses()
+		err = sent.greetNewConnection(ctx, path.stream, s.config.Channel, s.manager)
+	}
+	if path.concentrator != "" && !hasReachedManager(err) {
+		s.concentrators.failedDials.Allow()
+		if ctx.Err() == nil {
+			s.config.OnError(s.index, fmt.Errorf("concentrator %s: %w", QuoteRemoteText(path.concentrator), err))
+		}
+	}
+	return err
+}
+
+// finishSearch prepares the concentrators for the next search, after the greeting on path has ended with err.
+func (s *pathSearch) finishSearch(ctx context.Context, path handshake, err error) {
+	if !s.concentrators.hasAddresses() {
+		return
+	}
+	// The cancelled dials count as failed.
+	s.concentrators.failedDials.AllowN(time.Now(), min(s.pendingCount, int(s.concentrators.failedDials.Tokens())))
+	if err == nil || len(s.concentrators.untried) == 0 {
+		// If the connection breaks, its concentrator may be frozen or cut off, so the next search omits that.
+		s.concentrators.startRound(path.concentrator)
+	}
+	if err == nil {
+		s.startRebalancing(ctx, path, s.manager)
+	}
+}
+
+func keepIfAccepted(stream transport.Stream, err error) (transport.Stream, error) {
+	if err != nil {
+		return nil, err
+	}
+	return stream, nil
+}
+
+func hasReachedManager(dialErr error) bool {
+	return dialErr == nil || errors.Is(dialErr, errReferred) || errors.As(dialErr, new(*RefusalError)) || errors.As(dialErr, new(*ReconfigurationError))
+}
