@@ -64,6 +64,8 @@ const (
 	minVolumeStatusInterval  = 4 * time.Millisecond
 	volumeStatusDelayPerByte = 10 * time.Microsecond
 
+	// maxOutstandingSecrets is half of the requests that a manager allows a worker. That many of the largest secrets take 4 s of its share.
+	maxOutstandingSecrets = 32
 	// secretReplyTimeout is the time after which an outstanding secret request is repeated.
 	secretReplyTimeout = 10 * time.Second
 	// secretTimeout is the time after which the tasks that wait for a secret fail.

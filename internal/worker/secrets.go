@@ -1,9 +1,10 @@
 package worker
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
-	"maps"
+	"math/bits"
 	"slices"
 	"time"
 
@@ -23,12 +24,13 @@ type secretKey struct {
 
 // secretFetch collects the shares of one secret for the tasks that wait for it. No goroutine waits with it.
 type secretFetch struct {
-	id        uint64
-	key       secretKey
+	id  uint64
+	key secretKey
+	// startedAt is the start of the timeout, which excludes the wait for the fetch's first turn.
 	startedAt time.Time
-	// requestedAt is when the outstanding request to each manager was sent, or zero.
-	requestedAt [certificate.ManagerCount]time.Time
-	shares      [certificate.ManagerCount][]byte
+	// askedManagers has a bit for each manager that has been sent a request, or has pushed its share.
+	askedManagers uint32
+	shares        [certificate.ManagerCount][]byte
 	// payload has the certified digest.
 	payload *api.SecretPayload
 	// refusal is the newest error from a manager. It is unverified, and serves only as a hint.
@@ -86,6 +88,7 @@ func (a *Agent) collectShare(fetch *secretFetch, index int) {
 	if position := slices.IndexFunc(s.pushedShares, func(pushed *workerpb.PushedShare) bool {
 		return pushed.Name == fetch.key.name && pushed.Version == fetch.key.version
 	}); position >= 0 {
+		fetch.askedManagers |= 1 << index
 		a.addShare(fetch, index, s.pushedShares[position].Payload, s.pushedShares[position].Share)
 	} else if s.assignmentCounter >= a.guard.GetAssignment().GetChangeCounter() {
 		s.requestShare(fetch, time.Now())
@@ -96,7 +99,7 @@ func (a *Agent) collectShare(fetch *secretFetch, index int) {
 // the mutex.
 func (a *Agent) receivePushedShares(s *managerStream, shares []*workerpb.PushedShare) {
 	s.pushedShares = shares
-	for _, fetch := range slices.Collect(maps.Values(a.fetches)) {
+	for _, fetch := range a.listPendingFetches() {
 		a.collectShare(fetch, s.index)
 	}
 	if !a.isReconciling {
@@ -113,22 +116,27 @@ func (a *Agent) discardPushedShares() {
 	}
 }
 
-// requestShare asks the manager, unless it has given its share or has a recent request outstanding.
-func (s *managerStream) requestShare(fetch *secretFetch, now time.Time) {
-	if fetch.shares[s.index] == nil && now.Sub(fetch.requestedAt[s.index]) >= secretReplyTimeout {
-		fetch.requestedAt[s.index] = now
-		s.stream.Send(&workerpb.WorkerRequest{Secret: &workerpb.SecretRequest{Id: fetch.id, Name: fetch.key.name, Version: fetch.key.version}})
+// listPendingFetches returns the fetches that are not done, oldest first, so that one task after the other gets all its secrets.
+func (a *Agent) listPendingFetches() (pending []*secretFetch) {
+	for _, fetch := range a.fetches {
+		if !fetch.isDone {
+			pending = append(pending, fetch)
+		}
 	}
+	slices.SortFunc(pending, func(first, second *secretFetch) int { return cmp.Compare(first.id, second.id) })
+	return pending
 }
 
 func (a *Agent) retryFetches(now time.Time) {
 	leaseError := a.guard.CheckLease(now)
-	for _, fetch := range a.fetches {
-		if fetch.isDone {
-			continue
+	for _, s := range a.streams {
+		if s != nil {
+			s.expireShareRequests(now)
 		}
-		if leaseError != nil {
-			// An outage of the managers fails no task.
+	}
+	for _, fetch := range a.listPendingFetches() {
+		if leaseError != nil || bits.OnesCount32(fetch.askedManagers) < certificate.Quorum {
+			// An outage of the managers fails no task, and neither does the wait behind other secrets.
 			fetch.startedAt = now
 		}
 		if now.Sub(fetch.startedAt) < secretTimeout {
@@ -148,11 +156,10 @@ func (a *Agent) retryFetches(now time.Time) {
 func (a *Agent) receiveSecretReply(s *managerStream, reply *workerpb.SecretReply) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	fetch := a.findOutstandingFetch(s.index, reply.Id)
-	if fetch == nil {
+	fetch := s.finishShareRequest(reply.Id, time.Now())
+	if fetch == nil || fetch.isDone {
 		return
 	}
-	fetch.requestedAt[s.index] = time.Time{}
 	if reply.Error != "" {
 		fetch.refusal = "; a manager says " + link.QuoteRemoteText(reply.Error)
 		return
@@ -188,20 +195,13 @@ func (a *Agent) addShare(fetch *secretFetch, index int, claimedPayload *api.Secr
 	a.requestReconcile()
 }
 
-func (a *Agent) findOutstandingFetch(index int, id uint64) *secretFetch {
-	for _, fetch := range a.fetches {
-		if fetch.id == id && !fetch.isDone && !fetch.requestedAt[index].IsZero() {
-			return fetch
-		}
-	}
-	return nil
-}
-
 // discardFetches erases every secret that is not in used. No start may be in progress.
 func (a *Agent) discardFetches(used map[*secretFetch]bool) {
 	for key, fetch := range a.fetches {
 		if !used[fetch] {
 			clear(fetch.value)
+			// The streams may still have it in their queues.
+			fetch.isDone = true
 			delete(a.fetches, key)
 		}
 	}

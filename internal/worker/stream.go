@@ -29,7 +29,8 @@ type managerStream struct {
 	// assignmentCounter is the change counter that the stream's last assignment update claimed.
 	assignmentCounter uint64
 	// pushedShares came with an assignment update that reconcile has yet to act on.
-	pushedShares []*workerpb.PushedShare
+	pushedShares  []*workerpb.PushedShare
+	shareRequests shareRequests
 
 	lastHeartbeatNumber uint64
 	heartbeats          [heartbeatWindow]sentHeartbeat
@@ -145,9 +146,6 @@ func (a *Agent) closeStream(s *managerStream) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	a.streams[s.index] = nil
-	for _, fetch := range a.fetches {
-		fetch.requestedAt[s.index] = time.Time{}
-	}
 }
 
 // receiveAssignmentAndHeartbeat passes the assignment update and the heartbeat reply of response to the guard.
