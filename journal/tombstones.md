@@ -30,5 +30,5 @@ A scheduled job returns with its schedule, which is suspended only if it was. Su
 ## Limits
 
 - A global job without a schedule cannot have 0 replicas, so it is restored only with `--run-jobs`.
-- The restore of one service that writes a volume together with a running service is rejected, like any deploy of it alone.
+- [Exact restores](exact-restores.md) has the changes of feature level 6.
 - A purge deletes the secret from the state. Earlier blocks, snapshots and backups keep its ciphertext, as they always have.

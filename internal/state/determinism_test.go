@@ -28,6 +28,16 @@ func drawOperation(c *cluster, random *rand.Rand) *api.Operation {
 		buildBegin(random.Uint32N(4), deriveManager(fmt.Sprint("m", 3+c.state.Managers().Epoch), c.state.Managers().Epoch+1)),
 		c.buildStage(), c.buildComplete(),
 	)
+	if !c.state.IsBelowLevel6() {
+		// A replacement completes only once the tombstones have shares too.
+		for name, stored := range c.state.tombstones.iterateSecrets {
+			for _, version := range stored.Versions {
+				operations = append(operations, &api.Operation{Kind: &api.Operation_ReshareSecret{ReshareSecret: &api.ReshareSecret{
+					Name: name, Version: version.Version, Digest: version.Digest, Shares: buildShares(c.state.Replacement().GetStagedManagers()), IsRemoved: true,
+				}}})
+			}
+		}
+	}
 	operation := operations[random.IntN(len(operations))]
 	if added := operation.GetAddWorker(); added != nil && !c.state.IsLevel1() {
 		// The key of a removed worker cannot return.

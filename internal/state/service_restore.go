@@ -26,6 +26,11 @@ func (s currentRules) restoreService(r *request, operation *api.DeployService, r
 	if err := s.checkExpectedRevision(operation); err != nil {
 		return err
 	}
+	operation = operation.CloneVT()
+	if credentials := operation.Spec.Task.FindCredentials(); credentials != nil {
+		// The registry may have revoked the credentials since the removal, so a pull also tries the newest.
+		credentials.AlternateVersion, credentials.AlternateDigest, _ = s.getSecrets().resolveSecret(credentials.Name)
+	}
 	err := r.recordVersion(s.orchestrator.DeployService(r.command.ID, s.markGuests(operation), func(name string) (uint64, []byte, bool) {
 		for _, reference := range row.Service.Task.GetSecrets() {
 			if reference.Name == name && s.isReadable(s.findSecret(name), reference) {
@@ -103,7 +108,7 @@ func (s *State) listMissing(row *statepb.StoredTombstone, findSecret func(name s
 func (s *State) listRestoreNotices(row *statepb.StoredTombstone) (notices []string) {
 	for _, reference := range row.Service.GetTask().GetSecrets() {
 		stored := s.findRestorableSecret(reference.Name)
-		if newest := getNewestVersion(stored).GetVersion(); s.isReadable(stored, reference) && newest != reference.Version {
+		if newest := getNewestVersion(stored).GetVersion(); s.isReadable(stored, reference) && newest != reference.Version && !reference.RegistryCredentials {
 			notices = append(notices, stable.Sprintf("service %s has version %d of secret %s, as it had, and the newest is %d: `quorate secret update %s` gives it a new value",
 				row.Service.Name, reference.Version, reference.Name, newest, reference.Name))
 		}

@@ -68,6 +68,15 @@ func TestRestoreReturnsTheSecretVersionThatTheServiceHad(t *testing.T) {
 	}
 }
 
+func TestRestoredServiceAlsoTriesTheNewestRegistryCredentials(t *testing.T) {
+	c := newCluster(t)
+	c.applyOperations(buildAddContainerWorker("w0"), c.buildRegistryAuthWrite("revoked"), buildPrivateDeploy("first.example/web"), buildRemoveService("web"))
+	c.applyOperations(c.buildRegistryAuthWrite("rotated"))
+	c.applyOperations(c.buildRestore("web"))
+	credentials := c.getService("web").Spec.Task.FindCredentials()
+	require.Equal(t, []uint64{1, 2}, []uint64{credentials.Version, credentials.AlternateVersion})
+}
+
 func TestRestoreNamesASecretWhoseValueIsGone(t *testing.T) {
 	c := newCluster(t)
 	c.applyOperations(c.buildPutSecret("password", "own"), buildDeploy("web", 0, "password"), buildRemoveService("web"), buildRemoveSecret("password"))

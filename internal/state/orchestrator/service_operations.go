@@ -40,6 +40,9 @@ func (o *Orchestrator) DeployService(commandID certificate.Hash, operation *api.
 	}
 	if existing != nil {
 		o.inheritAlternateCredentials(existing.Config.Spec, next)
+	} else if operation.GetRestoredRemovalNumber() != 0 && !o.store.IsBelowLevel6() {
+		// The state machine has set the alternate of a restore.
+		o.rules.offerAlternateCredentials(next.Task, operation.GetSpec().GetTask().FindCredentials().FindAlternate())
 	}
 	if err := o.volumes.checkDeploy(existing, next, replicas, operation); err != nil {
 		return 0, err
