@@ -132,7 +132,8 @@ func (s currentRules) needsVolumeAdmission(operation *api.Operation) bool {
 	if scale := operation.GetScaleService(); scale != nil {
 		return s.orchestrator.NeedsVolumeAdmission(scale)
 	}
-	return len(operation.GetDeployService().GetSpec().GetTask().GetContainer().GetMounts()) > 0 || operation.GetRollbackService() != nil
+	deployed := operation.GetDeployService().GetSpec()
+	return len(deployed.GetTask().GetContainer().GetMounts()) > 0 || operation.GetRollbackService() != nil || s.orchestrator.MayAbandonVolumes(deployed)
 }
 
 // admitVolumes applies the volume rules to the services that request has changed on its way from before to s. After an error, s
@@ -145,6 +146,8 @@ func (s currentRules) admitVolumes(before *State, request *request) error {
 			changes = append(changes, orchestrator.ServiceChange{
 				Name: getTarget(operation), IsDeploy: operation.GetDeployService() != nil, IsRestore: row != nil, RemovedID: row.GetServiceId(),
 			})
+		} else if operation.GetRemoveService() != nil {
+			changes = append(changes, orchestrator.ServiceChange{Name: getTarget(operation), IsRemoval: true})
 		}
 	}
 	signer := s.getAuthority(request.signer.operator)

@@ -32,7 +32,7 @@ const (
 	maxUnforkedMounts = 16
 )
 
-// ServiceChange is a service that a command has deployed, scaled or rolled back.
+// ServiceChange is a service that a command has deployed, scaled, rolled back or removed.
 type ServiceChange struct {
 	Name string
 	// IsDeploy is set for a deploy. The services that one command deploys may write a volume together.
@@ -40,6 +40,7 @@ type ServiceChange struct {
 	// IsRestore is set for the deploy of a tombstone's spec. RemovedID is the ID that the service had, if that is known.
 	IsRestore bool
 	RemovedID uint64
+	IsRemoval bool
 }
 
 // changedService is a service with volumes, and its state before the command.
@@ -112,7 +113,7 @@ func (o *Orchestrator) NeedsVolumeAdmission(operation *api.ScaleService) bool {
 func (o objectRules) admitChanges(before *store.Store, changes []ServiceChange, scope spec.Scope) error {
 	var services []changedService
 	for _, change := range changes {
-		if s := o.store.LookUpService(change.Name); s != nil && len(s.Config.Bindings) > 0 {
+		if s := o.store.LookUpService(change.Name); s != nil && len(s.Config.Bindings) > 0 && !change.IsRemoval {
 			changed := changedService{Service: s, isDeploy: change.IsDeploy, isRestore: change.IsRestore, removedID: change.RemovedID}
 			if previous := before.FindService(s.ID); previous != nil {
 				changed.previous, changed.previousReplicas = previous.Config.ParsedRevision, previous.Replicas
@@ -120,7 +121,10 @@ func (o objectRules) admitChanges(before *store.Store, changes []ServiceChange, 
 			services = append(services, changed)
 		}
 	}
-	return o.admitServices(before, services, scope)
+	if err := o.admitServices(before, services, scope); err != nil {
+		return err
+	}
+	return o.checkSuccessors(before, changes, scope)
 }
 
 func (o objectRules) admitServices(before *store.Store, services []changedService, scope spec.Scope) error {
@@ -147,7 +151,7 @@ func (o objectRules) admitServices(before *store.Store, services []changedServic
 }
 
 func (a *volumeAdmission) runChecks() error {
-	for _, step := range [...]func(changedService) error{a.convertClaims, a.checkKeys, a.registerVolumes, a.checkMoves} {
+	for _, step := range [...]func(changedService) error{a.convertClaims, a.checkKeys, a.registerVolumes, a.checkIdentities, a.checkMoves} {
 		for _, s := range a.services {
 			if err := step(s); err != nil {
 				return err
@@ -269,17 +273,13 @@ func checkOmittedInstance(s changedService, b *store.Binding, previous []store.B
 
 // checkGainedVolume is rule 3, for the mount b that states no volume, and whose volume the previous spec did not use.
 func (a *volumeAdmission) checkGainedVolume(s changedService, b *store.Binding, previous []store.Binding) error {
-	reject := func(other, relation string) error {
-		return rejectService(s.Service, "the mount at %s could mean volume %s, which %s; state 'volume: NAME' in the mount, with that name to keep the data, or with %s",
-			spec.Quote(b.Mount.GetTarget()), a.nameVolume(other), relation, spec.Quote(b.Pattern))
-	}
+	reject := func(other, relation string) error { return a.rejectAmbiguousMount(s.Service, b, other, relation) }
 	for _, earlier := range previous {
 		if earlier.Mount.GetVolume() != "" && earlier.Mount.GetTarget() == b.Mount.GetTarget() && earlier.Mount.GetSource() == b.Mount.GetSource() {
 			return reject(earlier.Pattern, "it has stated so far")
 		}
 	}
-	if !s.isDeploy && !a.store.IsBelowLevel6() && a.before.Catalog.FindVolume(b.GetVolumeName(1)) != nil {
-		// A rollback takes no key, and its target has used that volume.
+	if a.isRollbackToVolume(s, b) {
 		return nil
 	}
 	for slot := uint32(1); slot == 1 || b.IsPerSlot && slot <= s.Replicas && a.before.Catalog.HasAliases(); slot++ {
@@ -296,12 +296,7 @@ func (a *volumeAdmission) checkGainedVolume(s changedService, b *store.Binding, 
 		return nil
 	}
 	for other := range a.before.Catalog.ListPatterns(b.Stack, b.Origin) {
-		isMounted := slices.ContainsFunc(a.services, func(changed changedService) bool {
-			a.cost += len(changed.Config.Bindings)
-			return (changed.Replicas > 0 || changed.IsGlobal()) &&
-				slices.ContainsFunc(changed.Config.Bindings, func(binding store.Binding) bool { return binding.Pattern == other })
-		})
-		if other != b.Pattern && !isMounted {
+		if !a.isMountedByCommand(other) && other != b.Pattern {
 			return reject(other, "comes from "+spec.Quote(b.Origin)+" too")
 		}
 		if err := a.charge(1); err != nil {
@@ -309,6 +304,26 @@ func (a *volumeAdmission) checkGainedVolume(s changedService, b *store.Binding, 
 		}
 	}
 	return nil
+}
+
+// rejectAmbiguousMount rejects the mount b of s, which could also mean the volume with the pattern other.
+func (a *volumeAdmission) rejectAmbiguousMount(s *store.Service, b *store.Binding, other, relation string) error {
+	return rejectService(s, "the mount at %s could mean volume %s, which %s; state 'volume: NAME' in the mount, with that name to keep the data, or with %s",
+		spec.Quote(b.Mount.GetTarget()), a.nameVolume(other), relation, spec.Quote(b.Pattern))
+}
+
+// isRollbackToVolume reports whether a rollback gives s the mount b of an existing volume. It takes no key, and its target has used that volume.
+func (a *volumeAdmission) isRollbackToVolume(s changedService, b *store.Binding) bool {
+	return !s.isDeploy && !a.store.IsBelowLevel6() && a.before.Catalog.FindVolume(b.GetVolumeName(1)) != nil
+}
+
+// isMountedByCommand reports whether one of the command's services has replicas, and mounts the volume with pattern.
+func (a *volumeAdmission) isMountedByCommand(pattern string) bool {
+	return slices.ContainsFunc(a.services, func(changed changedService) bool {
+		a.cost += len(changed.Config.Bindings)
+		return (changed.Replicas > 0 || changed.IsGlobal()) &&
+			slices.ContainsFunc(changed.Config.Bindings, func(binding store.Binding) bool { return binding.Pattern == pattern })
+	})
 }
 
 // registerVolumes creates the volumes that s mounts and that do not exist, and makes s a user of the others.
@@ -633,6 +648,10 @@ func (a *volumeAdmission) checkGroup(s *store.Service, g *store.VolumeGroup) err
 		isChanged = isChanged && member.Revision == member.Service.Config.ParsedRevision && cmp.Or(member.Slot, member.Service.Replicas) >= firstSlot
 		if isChanged && w != nil && !member.Revision.Placement.Admits(w.Terms) {
 			name := c.FormatInstanceName(anchor.Key)
+			if !a.store.IsBelowLevel6() && a.scheduler.CanMoveWithData(anchor.Key) {
+				return rejectService(member.Service, "its constraints exclude worker %s, which has volume %s; keep admitting that worker, or else take the data along: "+
+					"admit both workers, run 'quorate volume move %s --to WORKER', and then deploy this", w.Spec.GetName(), name, name)
+			}
 			return rejectService(member.Service, "its constraints exclude worker %s, which has volume %s; keep admitting that worker, or else give up the data: "+
 				"admit both workers, run 'quorate volume move %s --without-data --to WORKER', and then deploy this", w.Spec.GetName(), name, name)
 		}

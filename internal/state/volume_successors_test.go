@@ -1,0 +1,17 @@
+package state
+
+import (
+	"testing"
+
+	"github.com/quorate/quorate/api"
+)
+
+func TestServiceWithoutMountsCannotSilentlyReplaceOneWithAGeneratedVolume(t *testing.T) {
+	c := newStoreCluster(t, 1)
+	c.applyOperations(buildMountingDeploy("db", 1, &api.Mount{Source: api.FormatImageVolumeName("db", "/mnt/0")}))
+	c.settleCopies()
+	c.expectResult("root", codeConflict, `the removed service "db" has left its data`, buildMountingDeploy("postgres", 1), buildRemoveService("db"))
+	c.applyOperations(buildRemoveService("db"))
+	c.expectResult("root", codeConflict, "an earlier service with its name has left its data", buildMountingDeploy("db", 1))
+	c.applyOperations(buildMountingDeploy("postgres", 1), buildMountingDeploy("db", 1, &api.Mount{Scope: api.MountScope_MOUNT_SCOPE_DISPOSABLE}))
+}
