@@ -17,6 +17,17 @@ type Recovery struct {
 	StartClockMs, EndClockMs int64
 	// GraceMs is how long the recovery lasts after each return of an affected worker.
 	GraceMs int64
+	// StatusWait has its own end.
+	StatusWait StatusWait
+}
+
+// StatusWait is the time after an outage of the managers or a pause in which the status of tasks and workers may be outdated.
+type StatusWait struct {
+	// Height is that of the block that began the wait, or 0 without a wait.
+	Height          uint64
+	DeadlineClockMs int64
+	// ReporterMask has the bit of each manager that has reported a complete status since Height.
+	ReporterMask uint32
 }
 
 // IsRecovering reports whether the grace period after a shared outage is running.

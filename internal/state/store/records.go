@@ -17,6 +17,8 @@ func (st *Store) MakeFleetRecord() *statepb.FleetRecord {
 		QueueSequence: st.Queues.Sequence, EvictionCredit: st.EvictionCredit, BusyBlocks: st.Level1BusyBlocks,
 		BusyUntilClockMs: st.BusyUntilClockMs, RemovedServiceVersion: st.RemovedServiceVersion, RemovalCount: st.Trees.Removals.count,
 		RecoveryStartClockMs: st.Recovery.StartClockMs, RecoveryEndClockMs: st.Recovery.EndClockMs, RecoveryGraceMs: st.Recovery.GraceMs,
+		StatusWaitHeight: st.Recovery.StatusWait.Height, StatusDeadlineClockMs: st.Recovery.StatusWait.DeadlineClockMs,
+		StatusReporterMask: st.Recovery.StatusWait.ReporterMask,
 		HasWideIndexes: st.Trees.isWide, SubnetOffset: st.subnetOffset, Network: st.Network, PeerScan: st.PeerScan, RouteScanCursor: st.routeScanCursor,
 		VolumeLocationCount: uint64(st.Volumes.locations.Len()), VolumeClaimCount: uint64(st.CountClaims()),
 		WaiterScanCursor: st.Volumes.Scan.Cursor, IsWaiterScanRequested: st.Volumes.Scan.IsRequested,
@@ -38,7 +40,10 @@ func (st *Store) LoadFleetRecord(record *statepb.FleetRecord) {
 	st.Trees.isWide = record.GetHasWideIndexes()
 	st.Priorities.Record = record.GetPreemption()
 	st.Network = cmp.Or(record.GetNetwork(), st.Network)
-	st.Recovery = Recovery{record.GetRecoveryStartClockMs(), record.GetRecoveryEndClockMs(), record.GetRecoveryGraceMs()}
+	st.Recovery = Recovery{
+		record.GetRecoveryStartClockMs(), record.GetRecoveryEndClockMs(), record.GetRecoveryGraceMs(),
+		StatusWait{record.GetStatusWaitHeight(), record.GetStatusDeadlineClockMs(), record.GetStatusReporterMask()},
+	}
 }
 
 // MakeWorkerRecord returns the record of w, without its tasks.
