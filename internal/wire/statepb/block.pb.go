@@ -158,9 +158,12 @@ type Report struct {
 	// What agents state about their stores and the state lacks. Since feature level 5.
 	VolumeUpdates []*VolumeUpdate `protobuf:"bytes,100,rep,name=volume_updates,json=volumeUpdates,proto3" json:"volume_updates,omitempty"`
 	// A concentrator of the manager has failed, so a worker is not at fault if it misses that manager. Since feature level 5.
-	IsDegraded    bool `protobuf:"varint,101,opt,name=is_degraded,json=isDegraded,proto3" json:"is_degraded,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsDegraded bool `protobuf:"varint,101,opt,name=is_degraded,json=isDegraded,proto3" json:"is_degraded,omitempty"`
+	// During a status wait: the manager has not heard from a worker that is up, or holds status updates that it has not reported.
+	// Since feature level 6.
+	IsStatusIncomplete bool `protobuf:"varint,102,opt,name=is_status_incomplete,json=isStatusIncomplete,proto3" json:"is_status_incomplete,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Report) Reset() {
@@ -266,6 +269,13 @@ func (x *Report) GetVolumeUpdates() []*VolumeUpdate {
 func (x *Report) GetIsDegraded() bool {
 	if x != nil {
 		return x.IsDegraded
+	}
+	return false
+}
+
+func (x *Report) GetIsStatusIncomplete() bool {
+	if x != nil {
+		return x.IsStatusIncomplete
 	}
 	return false
 }
@@ -624,7 +634,7 @@ const file_internal_wire_statepb_block_proto_rawDesc = "" +
 	"\fSignedReport\x12\x16\n" +
 	"\x06signer\x18\x01 \x01(\rR\x06signer\x12\x16\n" +
 	"\x06report\x18\x02 \x01(\fR\x06report\x12\x1c\n" +
-	"\tsignature\x18\x03 \x01(\fR\tsignature\"\xf5\x03\n" +
+	"\tsignature\x18\x03 \x01(\fR\tsignature\"\xa7\x04\n" +
 	"\x06Report\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x19\n" +
 	"\bclock_ms\x18\x02 \x01(\x03R\aclockMs\x12C\n" +
@@ -637,7 +647,8 @@ const file_internal_wire_statepb_block_proto_rawDesc = "" +
 	"\x0eround_trips_us\x18F \x03(\rR\froundTripsUs\x12?\n" +
 	"\x0evolume_updates\x18d \x03(\v2\x18.quorate.v1.VolumeUpdateR\rvolumeUpdates\x12\x1f\n" +
 	"\vis_degraded\x18e \x01(\bR\n" +
-	"isDegraded\"\xaa\x04\n" +
+	"isDegraded\x120\n" +
+	"\x14is_status_incomplete\x18f \x01(\bR\x12isStatusIncomplete\"\xaa\x04\n" +
 	"\x0fWorkerCondition\x12\x1d\n" +
 	"\n" +
 	"worker_key\x18\x01 \x01(\fR\tworkerKey\x12\x1f\n" +

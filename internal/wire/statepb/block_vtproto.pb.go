@@ -87,6 +87,7 @@ func (m *Report) CloneVT() *Report {
 	r.FeatureLevel = m.FeatureLevel
 	r.Height = m.Height
 	r.IsDegraded = m.IsDegraded
+	r.IsStatusIncomplete = m.IsStatusIncomplete
 	if rhs := m.StatusUpdates; rhs != nil {
 		tmpContainer := make([]*TaskStatusUpdate, len(rhs))
 		for k, v := range rhs {
@@ -420,6 +421,9 @@ func (this *Report) EqualVT(that *Report) bool {
 	if this.IsDegraded != that.IsDegraded {
 		return false
 	}
+	if this.IsStatusIncomplete != that.IsStatusIncomplete {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -729,6 +733,18 @@ func (m *Report) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsStatusIncomplete {
+		i--
+		if m.IsStatusIncomplete {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xb0
 	}
 	if m.IsDegraded {
 		i--
@@ -1301,6 +1317,9 @@ func (m *Report) SizeVT() (n int) {
 		}
 	}
 	if m.IsDegraded {
+		n += 3
+	}
+	if m.IsStatusIncomplete {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -2150,6 +2169,26 @@ func (m *Report) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsDegraded = bool(v != 0)
+		case 102:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsStatusIncomplete", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsStatusIncomplete = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

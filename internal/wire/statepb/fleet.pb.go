@@ -43,6 +43,11 @@ type FleetRecord struct {
 	RecoveryStartClockMs int64 `protobuf:"varint,20,opt,name=recovery_start_clock_ms,json=recoveryStartClockMs,proto3" json:"recovery_start_clock_ms,omitempty"`
 	RecoveryEndClockMs   int64 `protobuf:"varint,21,opt,name=recovery_end_clock_ms,json=recoveryEndClockMs,proto3" json:"recovery_end_clock_ms,omitempty"`
 	RecoveryGraceMs      int64 `protobuf:"varint,22,opt,name=recovery_grace_ms,json=recoveryGraceMs,proto3" json:"recovery_grace_ms,omitempty"`
+	// The status wait after an outage of the managers or a pause: the block that began it, or 0, its deadline, and the indexes of the
+	// managers that have reported a complete status. From feature level 6.
+	StatusWaitHeight      uint64 `protobuf:"varint,213,opt,name=status_wait_height,json=statusWaitHeight,proto3" json:"status_wait_height,omitempty"`
+	StatusDeadlineClockMs int64  `protobuf:"varint,211,opt,name=status_deadline_clock_ms,json=statusDeadlineClockMs,proto3" json:"status_deadline_clock_ms,omitempty"`
+	StatusReporterMask    uint32 `protobuf:"varint,212,opt,name=status_reporter_mask,json=statusReporterMask,proto3" json:"status_reporter_mask,omitempty"`
 	// The number of workers that have been removed at feature level 2 or later.
 	RemovalCount uint64 `protobuf:"varint,23,opt,name=removal_count,json=removalCount,proto3" json:"removal_count,omitempty"`
 	// Added to a worker's index to number its subnet. It derives from the key of the first container worker, so that
@@ -186,6 +191,27 @@ func (x *FleetRecord) GetRecoveryEndClockMs() int64 {
 func (x *FleetRecord) GetRecoveryGraceMs() int64 {
 	if x != nil {
 		return x.RecoveryGraceMs
+	}
+	return 0
+}
+
+func (x *FleetRecord) GetStatusWaitHeight() uint64 {
+	if x != nil {
+		return x.StatusWaitHeight
+	}
+	return 0
+}
+
+func (x *FleetRecord) GetStatusDeadlineClockMs() int64 {
+	if x != nil {
+		return x.StatusDeadlineClockMs
+	}
+	return 0
+}
+
+func (x *FleetRecord) GetStatusReporterMask() uint32 {
+	if x != nil {
+		return x.StatusReporterMask
 	}
 	return 0
 }
@@ -2214,8 +2240,10 @@ type JobRecord struct {
 	DeadlineClockMs int64 `protobuf:"varint,4,opt,name=deadline_clock_ms,json=deadlineClockMs,proto3" json:"deadline_clock_ms,omitempty"`
 	// ServiceRecord.interrupted_replicas at the start of the active run.
 	InterruptedReplicas uint32 `protobuf:"varint,5,opt,name=interrupted_replicas,json=interruptedReplicas,proto3" json:"interrupted_replicas,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// The cluster time after which the active run fails, until it has assigned its first task. 0 means never. From feature level 6.
+	StartDeadlineAtMs int64 `protobuf:"varint,6,opt,name=start_deadline_at_ms,json=startDeadlineAtMs,proto3" json:"start_deadline_at_ms,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *JobRecord) Reset() {
@@ -2279,6 +2307,13 @@ func (x *JobRecord) GetDeadlineClockMs() int64 {
 func (x *JobRecord) GetInterruptedReplicas() uint32 {
 	if x != nil {
 		return x.InterruptedReplicas
+	}
+	return 0
+}
+
+func (x *JobRecord) GetStartDeadlineAtMs() int64 {
+	if x != nil {
+		return x.StartDeadlineAtMs
 	}
 	return 0
 }
@@ -2865,7 +2900,8 @@ var File_internal_wire_statepb_fleet_proto protoreflect.FileDescriptor
 const file_internal_wire_statepb_fleet_proto_rawDesc = "" +
 	"\n" +
 	"!internal/wire/statepb/fleet.proto\x12\n" +
-	"quorate.v1\x1a\rapi/job.proto\x1a\x11api/network.proto\x1a\x0fapi/query.proto\x1a\x0eapi/spec.proto\x1a\x10api/volume.proto\x1a\"internal/wire/statepb/volume.proto\"\xcb\t\n" +
+	"quorate.v1\x1a\rapi/job.proto\x1a\x11api/network.proto\x1a\x0fapi/query.proto\x1a\x0eapi/spec.proto\x1a\x10api/volume.proto\x1a\"internal/wire/statepb/volume.proto\"\xe7\n" +
+	"\n" +
 	"\vFleetRecord\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12\x19\n" +
 	"\bclock_ms\x18\x02 \x01(\x03R\aclockMs\x12#\n" +
@@ -2879,7 +2915,10 @@ const file_internal_wire_statepb_fleet_proto_rawDesc = "" +
 	"\x17removed_service_version\x18\t \x01(\x04R\x15removedServiceVersion\x125\n" +
 	"\x17recovery_start_clock_ms\x18\x14 \x01(\x03R\x14recoveryStartClockMs\x121\n" +
 	"\x15recovery_end_clock_ms\x18\x15 \x01(\x03R\x12recoveryEndClockMs\x12*\n" +
-	"\x11recovery_grace_ms\x18\x16 \x01(\x03R\x0frecoveryGraceMs\x12#\n" +
+	"\x11recovery_grace_ms\x18\x16 \x01(\x03R\x0frecoveryGraceMs\x12-\n" +
+	"\x12status_wait_height\x18\xd5\x01 \x01(\x04R\x10statusWaitHeight\x128\n" +
+	"\x18status_deadline_clock_ms\x18\xd3\x01 \x01(\x03R\x15statusDeadlineClockMs\x121\n" +
+	"\x14status_reporter_mask\x18\xd4\x01 \x01(\rR\x12statusReporterMask\x12#\n" +
 	"\rremoval_count\x18\x17 \x01(\x04R\fremovalCount\x12#\n" +
 	"\rsubnet_offset\x18\x1e \x01(\rR\fsubnetOffset\x128\n" +
 	"\tpeer_scan\x18\xaa\x01 \x01(\v2\x1a.quorate.v1.PeerScanRecordR\bpeerScan\x120\n" +
@@ -3105,13 +3144,14 @@ const file_internal_wire_statepb_fleet_proto_rawDesc = "" +
 	"\raddress_index\x18\xa0\x01 \x01(\rH\x01R\faddressIndex\x88\x01\x01\x12*\n" +
 	"\x10removed_replicas\x18\xd3\x01 \x03(\rR\x0fremovedReplicasB\x14\n" +
 	"\x12_fallback_replicasB\x10\n" +
-	"\x0e_address_index\"\xde\x01\n" +
+	"\x0e_address_index\"\x8f\x02\n" +
 	"\tJobRecord\x12-\n" +
 	"\x06status\x18\x01 \x01(\v2\x15.quorate.v1.JobStatusR\x06status\x12\x1a\n" +
 	"\breplicas\x18\x02 \x01(\rR\breplicas\x12'\n" +
 	"\x05cause\x18\x03 \x01(\v2\x11.quorate.v1.CauseR\x05cause\x12*\n" +
 	"\x11deadline_clock_ms\x18\x04 \x01(\x03R\x0fdeadlineClockMs\x121\n" +
-	"\x14interrupted_replicas\x18\x05 \x01(\rR\x13interruptedReplicas\"[\n" +
+	"\x14interrupted_replicas\x18\x05 \x01(\rR\x13interruptedReplicas\x12/\n" +
+	"\x14start_deadline_at_ms\x18\x06 \x01(\x03R\x11startDeadlineAtMs\"[\n" +
 	"\x11CountChangeRecord\x12+\n" +
 	"\x11previous_replicas\x18\x01 \x01(\rR\x10previousReplicas\x12\x19\n" +
 	"\bis_scale\x18\x02 \x01(\bR\aisScale\"u\n" +

@@ -38,6 +38,9 @@ func (m *FleetRecord) CloneVT() *FleetRecord {
 	r.RecoveryStartClockMs = m.RecoveryStartClockMs
 	r.RecoveryEndClockMs = m.RecoveryEndClockMs
 	r.RecoveryGraceMs = m.RecoveryGraceMs
+	r.StatusWaitHeight = m.StatusWaitHeight
+	r.StatusDeadlineClockMs = m.StatusDeadlineClockMs
+	r.StatusReporterMask = m.StatusReporterMask
 	r.RemovalCount = m.RemovalCount
 	r.SubnetOffset = m.SubnetOffset
 	r.PeerScan = m.PeerScan.CloneVT()
@@ -561,6 +564,7 @@ func (m *JobRecord) CloneVT() *JobRecord {
 	r.Cause = m.Cause.CloneVT()
 	r.DeadlineClockMs = m.DeadlineClockMs
 	r.InterruptedReplicas = m.InterruptedReplicas
+	r.StartDeadlineAtMs = m.StartDeadlineAtMs
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -833,6 +837,15 @@ func (this *FleetRecord) EqualVT(that *FleetRecord) bool {
 		return false
 	}
 	if this.RestoredAtMs != that.RestoredAtMs {
+		return false
+	}
+	if this.StatusDeadlineClockMs != that.StatusDeadlineClockMs {
+		return false
+	}
+	if this.StatusReporterMask != that.StatusReporterMask {
+		return false
+	}
+	if this.StatusWaitHeight != that.StatusWaitHeight {
 		return false
 	}
 	if !this.Pause.EqualVT(that.Pause) {
@@ -1666,6 +1679,9 @@ func (this *JobRecord) EqualVT(that *JobRecord) bool {
 	if this.InterruptedReplicas != that.InterruptedReplicas {
 		return false
 	}
+	if this.StartDeadlineAtMs != that.StartDeadlineAtMs {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -2011,6 +2027,27 @@ func (m *FleetRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1e
 		i--
 		dAtA[i] = 0x82
+	}
+	if m.StatusWaitHeight != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StatusWaitHeight))
+		i--
+		dAtA[i] = 0xd
+		i--
+		dAtA[i] = 0xa8
+	}
+	if m.StatusReporterMask != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StatusReporterMask))
+		i--
+		dAtA[i] = 0xd
+		i--
+		dAtA[i] = 0xa0
+	}
+	if m.StatusDeadlineClockMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StatusDeadlineClockMs))
+		i--
+		dAtA[i] = 0xd
+		i--
+		dAtA[i] = 0x98
 	}
 	if m.RestoredAtMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RestoredAtMs))
@@ -4001,6 +4038,11 @@ func (m *JobRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.StartDeadlineAtMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StartDeadlineAtMs))
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.InterruptedReplicas != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.InterruptedReplicas))
 		i--
@@ -4676,6 +4718,15 @@ func (m *FleetRecord) SizeVT() (n int) {
 	}
 	if m.RestoredAtMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.RestoredAtMs))
+	}
+	if m.StatusDeadlineClockMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.StatusDeadlineClockMs))
+	}
+	if m.StatusReporterMask != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.StatusReporterMask))
+	}
+	if m.StatusWaitHeight != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.StatusWaitHeight))
 	}
 	if m.Pause != nil {
 		l = m.Pause.SizeVT()
@@ -5399,6 +5450,9 @@ func (m *JobRecord) SizeVT() (n int) {
 	}
 	if m.InterruptedReplicas != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.InterruptedReplicas))
+	}
+	if m.StartDeadlineAtMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.StartDeadlineAtMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6185,6 +6239,63 @@ func (m *FleetRecord) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.RestoredAtMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 211:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StatusDeadlineClockMs", wireType)
+			}
+			m.StatusDeadlineClockMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StatusDeadlineClockMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 212:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StatusReporterMask", wireType)
+			}
+			m.StatusReporterMask = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StatusReporterMask |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 213:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StatusWaitHeight", wireType)
+			}
+			m.StatusWaitHeight = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StatusWaitHeight |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -11057,6 +11168,25 @@ func (m *JobRecord) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.InterruptedReplicas |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StartDeadlineAtMs", wireType)
+			}
+			m.StartDeadlineAtMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StartDeadlineAtMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
