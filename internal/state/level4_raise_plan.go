@@ -47,6 +47,9 @@ func (s *State) PlanRaise() *api.RaisePlan {
 	if plan.Obstacles = trial.orchestrator.ListRaiseObstacles(); len(plan.Obstacles) == 0 {
 		plan.AddedMountKeys = trial.orchestrator.ListAddedMountKeys()
 	}
+	if obstacle := s.orchestrator.ExplainRestoreGrace(); obstacle != "" {
+		plan.Obstacles = append(plan.Obstacles, obstacle)
+	}
 	for _, list := range []*[]string{&plan.Obstacles, &plan.Losses, &plan.Warnings} {
 		if count := len(*list); count > maxPlanEntries {
 			*list = append((*list)[:maxPlanEntries], stable.Sprintf("and %d more", count-maxPlanEntries))

@@ -36,6 +36,23 @@ func (o *Orchestrator) ListRaiseObstacles() (obstacles []string) {
 	return obstacles
 }
 
+// ExplainRestoreGrace says why a raise from feature level 4 must wait for the grace period of a restore, or returns "". Level 5 does
+// not know that period, so it would start the writers of shared volumes beside those of the old cluster.
+func (o *Orchestrator) ExplainRestoreGrace() string {
+	if !o.store.IsInRestoreGrace() {
+		return ""
+	}
+	for name, index := range o.store.ServicesByName.All() {
+		for r := range o.store.Services.Get(index).Config.ListSlotRevisions() {
+			if slices.ContainsFunc(r.Bindings, func(b store.Binding) bool { return b.IsShared && b.IsWritable }) {
+				return stable.Sprintf("service %q writes a shared volume, as a task of the cluster before the restore may still do: "+
+					"move the workers, and repeat the raise when the restore's grace period has ended, which takes about %d s", name, store.RestoreGraceMs/1000)
+			}
+		}
+	}
+	return ""
+}
+
 func bindsEqually(a, b store.Binding) bool {
 	return a.Index == b.Index && a.Pattern == b.Pattern && a.Instance == b.Instance && a.Mount.EqualVT(b.Mount)
 }
