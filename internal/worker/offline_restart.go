@@ -84,8 +84,9 @@ func (a *Agent) createRestartPlan(t *task, assigned *workerpb.AssignedTask, used
 	if err != nil || driver.WritesSharedVolume(request.Spec) {
 		return
 	}
-	fetches := a.fetchSecrets(request.Spec.ListSecretVersions())
-	values, err := listSecretValues(fetches, len(request.Spec.Secrets))
+	// A restart pulls nothing, and the managers delete a version of registry credentials that only running tasks use.
+	fetches := a.fetchSecrets(slices.DeleteFunc(slices.Clone(request.Spec.Secrets), (*api.SecretReference).GetRegistryCredentials))
+	values, err := listSecretValues(fetches, len(fetches))
 	if err != nil {
 		// This pass discards the failed fetch, and the next one repeats it.
 		a.config.Logger.Warn("a task cannot restart without a lease until its secrets have arrived", "task", t.ID, "service", t.Service, "error", err)
@@ -98,7 +99,12 @@ func (a *Agent) createRestartPlan(t *task, assigned *workerpb.AssignedTask, used
 		}
 		return
 	}
-	request.Secrets, request.IsRestart = cloneSecrets(values), true
+	request.Secrets, request.IsRestart = make([][]byte, len(request.Spec.ListSecretVersions())), true
+	for index, reference := range request.Spec.Secrets {
+		if !reference.RegistryCredentials {
+			request.Secrets[index], values = bytes.Clone(values[0]), values[1:]
+		}
+	}
 	t.restart = &restartPlan{order: assigned, request: &request, run: t.Status}
 }
 

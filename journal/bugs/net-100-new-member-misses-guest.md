@@ -10,4 +10,4 @@ Found by an independent tester of the workers' traffic (a model).
 
 **Test.** `TestTaskWaitsForItsTunnelItsNetworkAndTheGuests`.
 
-**Cost.** A worker's first member of a shared or large network starts one round trip later.
+**Cost.** A worker's first member of a large network starts one round trip later.

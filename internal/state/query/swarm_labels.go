@@ -12,13 +12,17 @@ import (
 // It is called for each service at each build, so the result may depend on any committed state. The caller does not modify it.
 func (q *Reader) listSwarmLabels(s *store.Service, networks []string) []*api.Label {
 	labels := s.Config.Spec.GetLabels()
-	isMember, isGuest, isAllowed := false, false, true
+	var isMember, isGuest, isAllowed, isRejected bool
 	for _, attachment := range s.Config.Spec.GetTask().GetNetworks() {
 		switch {
 		case !slices.Contains(networks, attachment.GetName()):
 		case attachment.GetGuest():
 			share := q.FindShare(attachment.GetName(), s.GetName())
-			isGuest, isAllowed = true, isAllowed && share != nil && spec.CheckGuestLabels(labels, share) == nil
+			if isGuest = true; share != nil && spec.CheckGuestLabels(labels, share) == nil {
+				isAllowed = true
+			} else {
+				isRejected = true
+			}
 		default:
 			isMember = true
 		}
@@ -26,6 +30,8 @@ func (q *Reader) listSwarmLabels(s *store.Service, networks []string) []*api.Lab
 	if isMember && !isGuest {
 		return labels
 	}
+	// One share that allows the labels suffices. Below feature level 6, all had to.
+	isAllowed = isAllowed && (!isRejected || !q.store.IsBelowLevel6())
 	// If only its earlier tasks are on networks, the labels are those of a key that may have no right to them.
-	return spec.FilterGuestLabels(labels, isGuest && isAllowed)
+	return spec.FilterGuestLabels(labels, isAllowed)
 }

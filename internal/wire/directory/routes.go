@@ -54,3 +54,12 @@ func SetSubnets(route *workerpb.DirectoryRoute, workerIndex uint32, settings *ap
 		}
 	}
 }
+
+// FindClosestRouteName returns the name at which the search for name in WorkersScope ends, or "" if that scope is empty. root may be
+// pruned to name: the proof that a name is absent includes that leaf. A random name thus leads to a random worker.
+func FindClosestRouteName(root *Node, name string) string {
+	if leaf := root.FindNested(WorkersScope).findClosest(new(computePath(name))); leaf != nil {
+		return leaf.Key
+	}
+	return ""
+}

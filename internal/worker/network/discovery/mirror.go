@@ -22,6 +22,12 @@ var ErrOutdatedReference = errors.New("the directory proof has a reference, and 
 // View maps each selection of which the worker has a copy to its directory.Selection.FindContent. It is immutable.
 type View map[directory.Selection]*directory.Node
 
+// GetClosestRouteSelection returns the key of a View for a selection of directory.WorkersScope that names no worker. The Key of its node is
+// the result of directory.FindClosestRouteName.
+func GetClosestRouteSelection(absent directory.Selection) directory.Selection {
+	return directory.Selection{Scope: directory.WorkersScope, Name: absent.Name + "/closest"}
+}
+
 // Consumer is whatever routes the traffic of a worker's tasks. No method may block.
 type Consumer interface {
 	// ListSelections returns the parts of the directory that the consumer needs now.
@@ -182,6 +188,11 @@ func (m *Mirror) GetView() View {
 	for selection, held := range m.subscriptions {
 		if held.root != nil {
 			view[selection] = held.content
+		}
+		if held.root != nil && held.content == nil && selection.Scope == directory.WorkersScope {
+			if name := directory.FindClosestRouteName(held.root, selection.Name); name != "" {
+				view[GetClosestRouteSelection(selection)] = &directory.Node{Key: name}
+			}
 		}
 	}
 	return view

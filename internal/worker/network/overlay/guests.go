@@ -41,3 +41,28 @@ func mayHaveGuests(view discovery.View, network string) bool {
 	return whole.IsTooLarge(view[whole]) || view[whole].FindNested(directory.GuestsName) != nil ||
 		view[directory.Selection{Scope: directory.GetGuestScope(network)}] != nil
 }
+
+// requestGuestChecks makes the worker fetch the guest scope of each network of which task is its first member. The network's copy does not
+// show a guest that is leaving, and mayHaveGuests then keeps the scope unless it is empty. The caller holds the mutex.
+func (r *Router) requestGuestChecks(task *Attachment) {
+	others := r.listAttachments()
+	for _, network := range task.Networks {
+		isMember := func(a *Attachment) bool { return a.isMemberOf(network) }
+		_, isFetched := r.receivedView[directory.Selection{Scope: directory.GetGuestScope(network)}]
+		if r.hasPoller && isMember(task) && !isFetched && !slices.ContainsFunc(others, isMember) {
+			r.uncheckedNetworks = append(r.uncheckedNetworks, network)
+		}
+	}
+}
+
+// finishGuestChecks ends each check whose scope has arrived, or whose network has no member any more. The caller holds the mutex.
+func (r *Router) finishGuestChecks() {
+	r.uncheckedNetworks = slices.DeleteFunc(r.uncheckedNetworks, func(network string) bool {
+		_, isFetched := r.receivedView[directory.Selection{Scope: directory.GetGuestScope(network)}]
+		return isFetched || !slices.ContainsFunc(r.listAttachments(), func(a *Attachment) bool { return a.isMemberOf(network) })
+	})
+}
+
+func (a *Attachment) isMemberOf(network string) bool {
+	return slices.Contains(a.Networks, network) && !slices.Contains(a.GuestNetworks, network)
+}

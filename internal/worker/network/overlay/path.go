@@ -60,6 +60,8 @@ type dataPath struct {
 	// ownSubnets starts with the current one, report holds the local tasks, and readyReport omits the unready ones.
 	ownSubnets          []netip.Prefix
 	report, readyReport taskReport
+	// checkedLinkMTU is the link's MTU at the last successful lowerTaskMTUs.
+	checkedLinkMTU int64
 	// isComplete is set while the last update has succeeded, so that the next one may write only its changes.
 	isComplete, isClosed bool
 }
@@ -137,6 +139,7 @@ func (d *dataPath) applyRouteChanges(changes inputs) {
 	if changes.heldRoutes != nil {
 		storeHeldRoutes(d.site, changes.heldRoutes)
 		d.peers.setRoutes(changes.routes)
+		d.peers.sample = changes.sample
 	}
 	for id := range changes.unansweredSenders {
 		d.unansweredSenders[id] = time.Now()
@@ -245,7 +248,7 @@ func (d *dataPath) writeRouter(ctx context.Context, isCheck bool) error {
 			api.ProblemScope_PROBLEM_SCOPE_SERVICE_NETWORKS,
 			d.tunnels.update(ctx, d.peers, hasNewPeers),
 		)
-		if d.routes.hasKernelChanged() || hasNewPeers || !d.isComplete {
+		if d.routes.hasKernelChanged() || hasNewPeers || !d.isComplete || d.site.linkMTU.Load() != d.checkedLinkMTU {
 			return d.writeRoutes()
 		}
 	}
@@ -325,6 +328,12 @@ func (d *dataPath) writeRoutes() error {
 		d.routes.writePeers(d.peers, d.tunnels, d.ownSubnets[0]),
 	)
 	err := d.routes.repairTasks(d.planner.tasks)
+	if mtu := d.site.linkMTU.Load(); mtu != d.checkedLinkMTU {
+		mtuErr := d.site.lowerTaskMTUs(d.planner.tasks)
+		if err = errors.Join(err, mtuErr); mtuErr == nil {
+			d.checkedLinkMTU = mtu
+		}
+	}
 	d.problems.set(tasksProblem, api.ProblemScope_PROBLEM_SCOPE_UNSPECIFIED, err)
 	return nil
 }

@@ -16,6 +16,7 @@ import (
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/wire/directory"
 	"github.com/quorate/quorate/internal/wire/workerpb"
+	"github.com/quorate/quorate/internal/worker/network/peering"
 )
 
 // transport is how packets travel to a peer.
@@ -91,6 +92,12 @@ type peerSet struct {
 	// ordered starts after this worker's subnet, so that the workers' samples differ.
 	ordered  []*peer
 	bySubnet map[netip.Prefix]*peer
+
+	// With routes on demand, sample is probed besides the peers in use, and has been for sampleRoundCount rounds. checkReachability
+	// sets reachability, which decides on the next sample.
+	sample           []peering.WorkerID
+	sampleRoundCount int
+	reachability     peering.Reachability
 
 	// needsRefresh is set if routes are new, and refreshAt, unless zero, is when a transport changes.
 	needsRefresh bool

@@ -122,7 +122,16 @@ func (p *planner) setTunnel(tunnel api.TunnelKind) {
 }
 
 func (p *planner) planReport() {
-	p.records.replace(routerOwner{}, recordMap{resolver.ProbeKey: encodeRecord(append(p.reportTasks(false), byte(p.tunnel)))})
+	report := p.reportTasks(false)
+	var processes []resolver.TaskProcess
+	for _, taskID := range slices.Sorted(maps.Keys(p.tasks)) {
+		if task := p.tasks[taskID]; task.process != nil && task.process.pid != 0 && !task.isUnready {
+			processes = append(processes, resolver.TaskProcess{PID: task.process.pid, BitIndex: report.getBitIndex(task.Address)})
+		}
+	}
+	p.records.replace(routerOwner{}, recordMap{
+		resolver.ProbeKey: encodeRecord(append(report, byte(p.tunnel))), resolver.ProcessesKey: encodeRecord(processes),
+	})
 }
 
 func (p *planner) reportTasks(includesUnready bool) (report taskReport) {
@@ -351,13 +360,14 @@ type taskReport []byte
 
 const reportEntryBytes = 4 + directory.SubnetSize/8
 
-func (r taskReport) findBitmap(address netip.Addr) []byte {
-	for ; len(r) >= reportEntryBytes; r = r[reportEntryBytes:] {
-		if [4]byte(r) == getSubnet(address).Addr().As4() {
-			return r[4:reportEntryBytes]
+// getBitIndex returns the position of the bit of address, or -1 if r lacks its subnet.
+func (r taskReport) getBitIndex(address netip.Addr) int {
+	for offset := 0; offset+reportEntryBytes <= len(r); offset += reportEntryBytes {
+		if [4]byte(r[offset:]) == getSubnet(address).Addr().As4() {
+			return 8*(offset+4) + int(getHostNumber(address))
 		}
 	}
-	return nil
+	return -1
 }
 
 func (r taskReport) getTunnel() api.TunnelKind {
@@ -368,15 +378,15 @@ func (r taskReport) getTunnel() api.TunnelKind {
 }
 
 func (r taskReport) add(address netip.Addr) taskReport {
-	if r.findBitmap(address) == nil {
+	if r.getBitIndex(address) < 0 {
 		r = slices.Concat(r, getSubnet(address).Addr().AsSlice(), make([]byte, directory.SubnetSize/8))
 	}
-	number := getHostNumber(address)
-	r.findBitmap(address)[number/8] |= 1 << (number % 8)
+	index := r.getBitIndex(address)
+	r[index/8] |= 1 << (index % 8)
 	return r
 }
 
 func (r taskReport) contains(address netip.Addr) bool {
-	bitmap, number := r.findBitmap(address), getHostNumber(address)
-	return bitmap != nil && bitmap[number/8]&(1<<(number%8)) != 0
+	index := r.getBitIndex(address)
+	return index >= 0 && r[index/8]&(1<<(index%8)) != 0
 }

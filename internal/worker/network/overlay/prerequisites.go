@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/quorate/quorate/api"
@@ -51,6 +52,9 @@ func (r *Router) WaitForPrerequisites(ctx context.Context, task *Attachment) err
 		defer r.mutex.Unlock()
 		if !r.hasPoller {
 			return ""
+		}
+		if index := slices.IndexFunc(r.uncheckedNetworks, task.isMemberOf); index >= 0 {
+			return "the guests of the network " + r.uncheckedNetworks[index]
 		}
 		return r.planned.findMissingPrerequisite(task)
 	}

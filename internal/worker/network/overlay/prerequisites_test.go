@@ -135,3 +135,16 @@ func TestRouteOfANewPeerPrecedesItsEndpoints(t *testing.T) {
 	writeView(t, router, view)
 	require.True(t, hasPlannedName)
 }
+
+func TestFirstMemberFetchesTheGuestScopeAndKeepsItUnlessItIsEmpty(t *testing.T) {
+	router, scope := openPolledRouter(t), directory.GetGuestScope("public")
+	network, guests := directory.Selection{Scope: "public"}, directory.Selection{Scope: scope}
+	router.AddTask(1, &Attachment{Address: ConvertAddress(getTaskAddress(0, 2)), Networks: []string{"public"}})
+	router.ApplyView(getWorkerKey(0), discovery.View{network: nil})
+	require.Contains(t, router.ListSelections(), guests)
+	leaving := setService(nil, scope, 1, &workerpb.DirectoryEndpoint{Address: getTaskAddress(1, 2)})[guests]
+	for _, content := range []*directory.Node{leaving, nil} {
+		router.ApplyView(getWorkerKey(0), discovery.View{network: nil, guests: content})
+		require.Equal(t, content != nil, lo.Contains(router.ListSelections(), guests))
+	}
+}

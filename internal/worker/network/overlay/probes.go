@@ -24,6 +24,8 @@ type probeState struct {
 	// missedCount is the number of probes since the last response, the newest included.
 	missedCount   int
 	isUnreachable bool
+	// isOnlySampled is set if the peer is probed only as a member of peerSet.sample.
+	isOnlySampled bool
 	// needsReset asks for a new WireGuard session.
 	needsReset bool
 	// report responds to the probe of reportedAt, which is zero without one.
@@ -67,6 +69,7 @@ func (pr *prober) probePeers(
 	}
 	pr.socket.drain(func(payload []byte, sender netip.Addr) { pr.receiveResponse(peers, payload, sender) })
 	selected, err := selectProbedPeers(peers, hasEndpoints, listActive)
+	addSampledPeers(peers, selected)
 	var changedSubnets []netip.Prefix
 	for p := range pr.probed {
 		if !selected[p] {
@@ -160,36 +163,58 @@ func selectProbedPeers(
 		}
 	}
 	for _, p := range used {
-		if probesIdlePeers || isActive[p] || p.isUnreachable {
+		if probesIdlePeers || isActive[p] || p.isUnreachable && !p.isOnlySampled {
 			selected[p] = true
 		}
 	}
 	return selected, err
 }
 
+// addSampledPeers adds the members of the sample to selected, the peers of the next round.
+func addSampledPeers(peers *peerSet, selected map[*peer]bool) {
+	if peers.sampleRoundCount++; len(peers.sample) == 0 || !peers.isOnDemand() {
+		peers.sample, peers.sampleRoundCount = nil, 0
+	}
+	for _, p := range peers.ordered {
+		if p.isOnlySampled = !selected[p] && slices.Contains(peers.sample, peering.GetWorkerID(p.route)); p.isOnlySampled {
+			selected[p] = true
+		}
+	}
+}
+
 // checkReachability describes the peers that the cluster considers up, and that have not responded for long. If those
-// are all that it probes, and several, the fault is this worker's own.
+// are all that it probes, and several, the fault is this worker's own. The probes must include a sample of all workers for that.
 func (ps *peerSet) checkReachability() (api.ProblemScope, error) {
 	var silent []*peer
-	hasReachablePeer := false
+	hasReachablePeer, silentSampleCount := false, 0
 	for _, p := range ps.ordered {
 		switch {
 		case p.route.IsDown || p.missedCount == 0:
+		case p.missedCount > isolationProbes && p.isOnlySampled:
+			silentSampleCount++
 		case p.missedCount > isolationProbes:
 			silent = append(silent, p)
-		case !p.isOnThisMachine && !p.isUnreachable:
+		case !p.isOnThisMachine && !p.isUnreachable && !(p.isOnlySampled && p.reportedAt.IsZero()):
 			hasReachablePeer = true
 		}
 	}
-	if len(silent) == 0 {
+	switch {
+	case len(silent) == 0:
+		ps.reachability = peering.AllReachable
 		return api.ProblemScope_PROBLEM_SCOPE_UNSPECIFIED, nil
+	case hasReachablePeer:
+		ps.reachability = peering.SomeReachable
+	default:
+		ps.reachability = peering.NoneReachable
 	}
+	isIsolated := !hasReachablePeer && (!ps.isOnDemand() || ps.sampleRoundCount > isolationProbes)
 	first := silent[0]
 	ownPort := VXLANPort
 	if first.sendTransport == wireGuardTransport {
 		ownPort = ps.site.getWireGuardPort()
 	}
-	if len(silent) > 1 && !hasReachablePeer {
+	// The route of a sampled worker does not say whether it is down, so only several of them count as a second peer.
+	if isIsolated && (len(silent) > 1 || silentSampleCount >= samplePeerCount) {
 		return api.ProblemScope_PROBLEM_SCOPE_SERVICE_NETWORKS,
 			fmt.Errorf(
 				"all other workers are unreachable through the tunnel; check the firewall for UDP port %d, and --address",
@@ -197,7 +222,7 @@ func (ps *peerSet) checkReachability() (api.ProblemScope, error) {
 			)
 	}
 	err := fmt.Errorf("the worker at %s is unreachable through the tunnel on UDP port %d", first.route.Address, first.getTunnelPort())
-	if !hasReachablePeer && ps.own.GetSubnet() > first.route.Subnet {
+	if isIsolated && ps.own.GetSubnet() > first.route.Subnet {
 		// Two workers cannot tell whose fault it is. New tasks reach each other if only one of the two gets them.
 		err = suspectedError{err}
 	}

@@ -95,6 +95,8 @@ type Router struct {
 	tasks map[uint64]*localTask
 	// exitedTasks holds the removed tasks that may get another run (exited_tasks.go).
 	exitedTasks map[uint64]*Attachment
+	// uncheckedNetworks holds the networks whose guest scope must be fetched once (guests.go).
+	uncheckedNetworks []string
 	// pending holds what path has not been given yet.
 	pending inputs
 	// version rises with each change, and writtenVersion is that of the last successful update.
@@ -113,6 +115,8 @@ type Router struct {
 	// routeTable has the routes on demand. routesVersion is its version that pending or path has.
 	routeTable    *peering.Table
 	routesVersion uint64
+	// reachability is that of path after the last update.
+	reachability peering.Reachability
 }
 
 // inputs is a change of what the kernel's state derives from.
@@ -127,6 +131,8 @@ type inputs struct {
 	// routes and heldRoutes, the content of heldRoutesFileName, are nil unless routes on demand have changed.
 	routes     []*workerpb.DirectoryRoute
 	heldRoutes []byte
+	// sample is the result of peering.Table.ListSample, if heldRoutes is set.
+	sample []peering.WorkerID
 	// unansweredSenders holds the workers that have introduced themselves, and get no response through the tunnel.
 	unansweredSenders map[peering.WorkerID]bool
 }
@@ -232,6 +238,7 @@ func (r *Router) update(ctx context.Context, isCheck bool) error {
 	defer r.mutex.Unlock()
 	r.planned = plannedState{view: view, hasOwnRoute: r.path.peers.hasUsableOwnRoute()}
 	r.plannedChanged.Notify()
+	r.reachability = r.path.peers.reachability
 	r.isWritten = err == nil
 	if err == nil {
 		r.writtenVersion = version
@@ -267,6 +274,7 @@ func (r *Router) setTask(taskID uint64, task *localTask) uint64 {
 func (r *Router) AddTask(taskID uint64, attachment *Attachment) (version uint64) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	r.requestGuestChecks(attachment)
 	task := &localTask{Attachment: attachment, isUnready: attachment.IsRestart}
 	// A restart has no lease, without which no copy is refreshed.
 	if !attachment.IsRestart {

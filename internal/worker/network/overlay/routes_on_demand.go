@@ -46,6 +46,7 @@ func storeHeldRoutes(s *site, encoded []byte) {
 func (r *Router) takeRouteChanges() {
 	if version := r.routeTable.GetVersion(); version != r.routesVersion && r.routeTable.IsOnDemand() {
 		r.routesVersion, r.pending.routes, r.pending.heldRoutes = version, r.routeTable.ListRoutes(), r.routeTable.Encode()
+		r.pending.sample = r.routeTable.ListSample()
 	}
 }
 
@@ -95,7 +96,7 @@ func (r *Router) checkHeldRoutesAt(now time.Time) {
 		}
 		return connections[getSubnet(ConvertAddress(subnet))]
 	}
-	if r.routeTable.CheckHeldRoutes(now, getConnections) {
+	if isSampling := r.routeTable.UpdateSample(r.reachability); r.routeTable.CheckHeldRoutes(now, getConnections) || isSampling {
 		r.selectionsChanged.Notify()
 	}
 }

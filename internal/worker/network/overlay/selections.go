@@ -27,6 +27,7 @@ func (r *Router) ApplyView(workerKey certificate.PublicKey, view discovery.View)
 		}
 	}
 	r.receivedView, r.view = view, r.retainGrownNetworks(view)
+	r.finishGuestChecks()
 	if r.routeTable.ApplyView(workerKey, r.view, time.Now()) {
 		r.selectionsChanged.Notify()
 	}
@@ -66,6 +67,9 @@ func (r *Router) ListSelections() []directory.Selection {
 			isUsed[scope] = true
 		}
 	}
+	for _, network := range r.uncheckedNetworks {
+		isUsed[directory.GetGuestScope(network)] = true
+	}
 	selections := append(r.routeTable.ListSelections(), ingressSelection)
 	r.mutex.Unlock()
 	for _, scope := range slices.Sorted(maps.Keys(isUsed)) {
@@ -88,7 +92,7 @@ func (r *Router) ListSelections() []directory.Selection {
 func (a *Attachment) listFollowedScopes(view discovery.View) []string {
 	scopes := slices.Clone(a.Networks)
 	for _, network := range a.Networks {
-		if !slices.Contains(a.GuestNetworks, network) && mayHaveGuests(view, network) {
+		if a.isMemberOf(network) && mayHaveGuests(view, network) {
 			scopes = append(scopes, directory.GetGuestScope(network))
 		}
 	}

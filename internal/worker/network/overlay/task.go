@@ -43,6 +43,14 @@ func openProcessNamespace(pid int) (_ namespace.Namespace, id uint64, _ error) {
 	return opened, id, nil
 }
 
+func (p *taskProcess) openNamespace() (namespace.Namespace, error) {
+	opened, id, err := openProcessNamespace(p.pid)
+	if err == nil && id != p.namespaceID {
+		err = errors.Join(errProcessExited, opened.Close())
+	}
+	return opened, err
+}
+
 func (s *site) findProcess(pid int) (*taskProcess, error) {
 	opened, id, err := openProcessNamespace(pid)
 	if err != nil {
@@ -84,14 +92,11 @@ func (s *site) connectTask(task *Attachment, process *taskProcess) error {
 	if s.links == nil {
 		return errors.New("the router is closed")
 	}
-	container, id, err := openProcessNamespace(process.pid)
+	container, err := process.openNamespace()
 	if err != nil {
 		return err
 	}
 	defer container.Close()
-	if id != process.namespaceID {
-		return errProcessExited
-	}
 	containerLinks, err := container.OpenNetlink()
 	if err != nil {
 		return err

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"maps"
 	"net/netip"
+	"slices"
 	"time"
 
 	"github.com/quorate/quorate/api"
@@ -176,7 +177,7 @@ func (t *Table) CheckHeldRoutes(now time.Time, getConnections func(subnet uint32
 		}
 		route := t.expandRoute(held.encoded)
 		connections := max(getConnections(route.Subnet), getConnections(cmp.Or(route.PreviousSubnet, route.Subnet)))
-		if held.isIntroduced(now) || connections == OpenConnections || connections == ClosedConnections && held.mayBeSender {
+		if held.isIntroduced(now) || slices.Contains(t.sample, id) || connections == OpenConnections || connections == ClosedConnections && held.mayBeSender {
 			t.requested[id], hasNewSelection = now, true
 		} else {
 			t.dropRoute(id)

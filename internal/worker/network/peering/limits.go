@@ -21,6 +21,8 @@ const (
 	// maxPendingRoutes bounds the unknown senders whose routes are awaited, and maxSelectedRoutes the routes in one poll.
 	maxPendingRoutes  = 1024
 	maxSelectedRoutes = 128
+	// maxSampleCount is the size of the sample. If half of all workers are down, one sample in 256 has no other.
+	maxSampleCount = 8
 	// newSenderInterval is the time after which one source address can introduce another unknown worker.
 	newSenderInterval = time.Second
 )

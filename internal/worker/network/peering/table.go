@@ -61,13 +61,16 @@ type Table struct {
 	// newSenders holds when each source address last introduced an unknown worker.
 	newSenders map[netip.Addr]time.Time
 
+	// sample is ordered by age, and randomIDs holds the names whose queries will extend it (sample.go).
+	sample, randomIDs []WorkerID
+
 	// swarmRoutes holds the arguments of SetSwarmRoutes.
 	swarmRoutes map[uint64][][]byte
 
 	// stored is the argument of Load, until the first view with routes on demand.
 	stored storedTable
 
-	// version rises with each change of the results of ListRoutes and Encode.
+	// version rises with each change of the results of ListRoutes, ListSample and Encode.
 	version uint64
 }
 
@@ -99,6 +102,7 @@ func (t *Table) ApplyView(workerKey certificate.PublicKey, view discovery.View, 
 			clear(t.listed)
 			clear(t.held)
 			clear(t.requested)
+			t.sample, t.randomIDs = nil, nil
 		}
 		return false
 	}
@@ -109,7 +113,7 @@ func (t *Table) ApplyView(workerKey certificate.PublicKey, view discovery.View, 
 	}
 	t.applyEndpoints(previous, view, now)
 	t.applyFetchedRoutes(now)
-	return !wasOnDemand
+	return t.applyRandomIDs(now) || !wasOnDemand
 }
 
 // decodeHeader returns nil unless groups, the content of RoutesSelection, says that routes are on demand.
@@ -133,6 +137,9 @@ func (t *Table) ListSelections() []directory.Selection {
 		} else if len(refetched) < maxSelectedRoutes {
 			refetched = append(refetched, id.getSelection())
 		}
+	}
+	for _, id := range t.randomIDs {
+		pending = append(pending, id.getSelection())
 	}
 	// The refetches keep a share, so that introductions cannot postpone the removal of a worker's route.
 	pending = pending[:min(len(pending), maxSelectedRoutes-min(len(refetched), maxSelectedRoutes/2))]

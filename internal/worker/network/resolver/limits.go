@@ -18,6 +18,8 @@ const (
 	upstreamDelay = time.Second
 	// pollInterval is the time between checks of the records while a query waits for them.
 	pollInterval = 10 * time.Millisecond
+	// processCheckInterval is the least time between two checks of the tasks' processes, which probes cause.
+	processCheckInterval = 200 * time.Millisecond
 	// maxClientQueries bounds the queries of one task that are being looked up, and separately those that are being
 	// forwarded.
 	maxClientQueries = 256

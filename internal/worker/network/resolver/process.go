@@ -94,17 +94,3 @@ func serveSockets(directory string) error {
 	go func() { result <- serveProbes(Directory(directory), probes) }()
 	return <-result
 }
-
-func serveProbes(directory Directory, probes net.PacketConn) error {
-	for {
-		probe := make([]byte, ProbeBytes)
-		_, sender, err := probes.ReadFrom(probe)
-		if err != nil {
-			return err
-		}
-		var report []byte
-		directory.readRecord(ProbeKey, &report)
-		// The sender counts a response that cannot be sent as lost.
-		_, _ = probes.WriteTo(append(probe, report...), sender)
-	}
-}
