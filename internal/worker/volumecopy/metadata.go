@@ -12,8 +12,19 @@ import (
 	"github.com/quorate/quorate/internal/wire/workerpb"
 )
 
-// hostLabelAttribute belongs to the policy of each host, and is neither copied nor removed.
-const hostLabelAttribute = "security.selinux"
+// isPortableAttribute is false for an extended attribute that belongs to one host or one file system. Those are neither copied nor removed.
+func isPortableAttribute(name string) bool {
+	switch name {
+	case "security.selinux", "security.evm":
+		return false
+	case "trusted.SGI_ACL_FILE", "trusted.SGI_ACL_DEFAULT":
+		// XFS shows each ACL under a second name. Another file system would keep that value after the ACL has changed.
+		return false
+	}
+	// Any other namespace, such as btrfs, holds the settings of one file system.
+	namespace, _, _ := strings.Cut(name, ".")
+	return slices.Contains([]string{"user", "trusted", "security", "system"}, namespace)
+}
 
 // isOpenForIO is false if the descriptor has O_PATH, which the system calls for metadata accept only as a path.
 func (i *inode) isOpenForIO() bool {
@@ -44,7 +55,7 @@ func (i *inode) listAttributeNames() ([]string, error) {
 	if errors.Is(err, unix.EOPNOTSUPP) || err == nil && len(list) == 0 {
 		return nil, nil
 	}
-	return slices.DeleteFunc(strings.Split(string(list), "\x00"), func(name string) bool { return name == "" || name == hostLabelAttribute }), err
+	return slices.DeleteFunc(strings.Split(string(list), "\x00"), func(name string) bool { return !isPortableAttribute(name) }), err
 }
 
 func (i *inode) readMetadata() (*workerpb.TransferMetadata, error) {
@@ -112,7 +123,7 @@ func (i *inode) replaceAttributes(attributes []*workerpb.TransferAttribute) erro
 		}
 	}
 	for _, attribute := range attributes {
-		if name := string(attribute.Name); name != hostLabelAttribute {
+		if name := string(attribute.Name); isPortableAttribute(name) {
 			if err := unix.Setxattr(formatDescriptorPath(i.descriptor), name, attribute.Value, 0); err != nil {
 				return fmt.Errorf("set the extended attribute %.64q: %w", name, err)
 			}
