@@ -41,6 +41,14 @@ func (m *Mount) StatesInstance() bool {
 	return m.GetInstance() != 0 || m.GetInstanceMode() != InstanceMode_INSTANCE_MODE_UNSPECIFIED
 }
 
+// CreationMessageSuffix ends the message of an instance whose creation is in progress.
+const CreationMessageSuffix = " is creating it"
+
+// IsBlocked reports whether the message of i names a fault, and not a creation in progress.
+func (i *VolumeInstanceInfo) IsBlocked() bool {
+	return i.GetMessage() != "" && !strings.HasSuffix(i.GetMessage(), CreationMessageSuffix)
+}
+
 // FormatCopyID returns the text form of the ID of a copy, which is 16 hexadecimal digits.
 func FormatCopyID(id uint64) string { return fmt.Sprintf("%016x", id) }
 

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"bytes"
 	"os"
 	"path/filepath"
 	"strings"
@@ -92,5 +93,19 @@ func TestSecondStackFileStatesWhetherItSharesAHostPath(t *testing.T) {
 		deploy(0, "logs", "sharing: all")
 		deploy(0, "cache", "volume: shop_cache")
 		require.Regexp(t, `shop:/srv/1 .* shop_web.1,shop_logs.1\nshop_cache/1 .* shop_cache.1\n`, run(0, "volume ps"))
+	})
+}
+
+func TestMoveOfOneOfSeveralInstancesWaitsForItsReplica(t *testing.T) {
+	t.Parallel()
+	testcluster.RunOnVirtualTime(t, func(t *testing.T, start testcluster.StartFunc) {
+		cluster := start(testcluster.Options{})
+		for _, name := range []string{"east", "west", "north"} {
+			cluster.AddContainerWorker(name)
+		}
+		runCommand(t, cluster, 0, strings.Fields("service create --no-resolve-image --name db --replicas 2 --mount src=data,dst=/data db")...)
+		var stdout, stderr bytes.Buffer
+		require.Zero(t, runAsAdministrator(t, cluster, cluster.NewNetwork(), &stdout, &stderr, "volume", "move", "data/2", "--without-data"), stderr.String())
+		require.Contains(t, stderr.String(), "db: 1/1 replicas of the volumes running")
 	})
 }

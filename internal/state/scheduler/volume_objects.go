@@ -414,7 +414,7 @@ func (sc *Scheduler) ExplainInstance(instance *statepb.InstanceRecord) string {
 	case !w.HasUsableStore():
 		return fmt.Sprintf("worker %s cannot use its store: %s", vs.WorkerName, w.StoreStatus.GetProblem())
 	case instance.State == api.InstanceState_INSTANCE_STATE_CREATING:
-		return fmt.Sprintf("worker %s is creating it", vs.WorkerName)
+		return "worker " + vs.WorkerName + api.CreationMessageSuffix
 	}
 	return ""
 }

@@ -28,6 +28,7 @@ type containerDriver struct{ inprocess.Driver }
 
 func (d containerDriver) GetTraits() driver.Traits {
 	traits := d.Driver.GetTraits()
-	traits.Runtime = api.Runtime_RUNTIME_CONTAINER
+	// The agent reports a held task as prepared only after a call of Prepare.
+	traits.Runtime, traits.IsImmediate = api.Runtime_RUNTIME_CONTAINER, false
 	return traits
 }

@@ -76,51 +76,53 @@ func (w *workerWatch) waitForSnapshot(ctx context.Context, version uint64) (late
 
 // ObserveDrains returns the constructor of the observers of names. Their shared watch ends with ctx.
 func ObserveDrains(ctx context.Context, conn *app.Connection, names []string) ObserverConstructor {
-	watch := newWorkerWatch(ctx, conn, names)
-	return func(conn *app.Connection, name string) Observer {
-		var snapshot workerSnapshot
-		var highestCount uint32
-		var advancedAt time.Time
-		previousRemaining := uint64(math.MaxUint64)
-		return func(ctx context.Context) (observation, error) {
-			snapshot = watch.waitForSnapshot(ctx, snapshot.version)
-			node, found := snapshot.byName[name]
-			switch {
-			case snapshot.err != nil:
-				return observation{}, snapshot.err
-			case !found:
-				_, err := app.GetOnlyItem([]*api.WorkerInfo{}, "worker", name)
-				return observation{}, err
-			case node.StoppingTaskCount == nil:
-				return observation{}, errors.New("waiting for a drain needs feature level 2")
-			}
-			if node.Down && node.PinnedTaskCount > 0 {
-				return observation{}, fmt.Errorf("%s is down, and %d tasks wait for it because of their volumes; "+
-					"`quorate node ps %s` says how to release them", name, node.PinnedTaskCount, name)
-			}
-			liveCount, lostCount := node.TaskCount+node.GetStoppingTaskCount(), uint32(0)
-			if node.Down {
-				liveCount, lostCount = 0, liveCount
-			}
-			current := describeRemainingTasks(name, liveCount, lostCount, &highestCount)
-			if current.remaining < previousRemaining {
-				advancedAt = time.Now()
-			}
-			if previousRemaining = current.remaining; current.done {
-				return current, nil
-			}
-			if time.Since(advancedAt) >= maxObservationInterval {
-				current.cause = node.Message
-			}
-			if err := checkDraining(node); err != nil || time.Since(advancedAt) < drainStallDelay {
-				return current, err
-			}
-			result, err := conn.Read(ctx, app.NewWorkerTasksQuery(name))
-			if err != nil {
-				return observation{}, err
-			}
-			return explainStalledDrain(ctx, conn, current, node, result.Tasks)
+	return newWorkerWatch(ctx, conn, names).observeDrain
+}
+
+// observeDrain follows the drain of the worker with name, which is one of those of w.
+func (w *workerWatch) observeDrain(conn *app.Connection, name string) Observer {
+	var snapshot workerSnapshot
+	var highestCount uint32
+	var advancedAt time.Time
+	previousRemaining := uint64(math.MaxUint64)
+	return func(ctx context.Context) (observation, error) {
+		snapshot = w.waitForSnapshot(ctx, snapshot.version)
+		node, found := snapshot.byName[name]
+		switch {
+		case snapshot.err != nil:
+			return observation{}, snapshot.err
+		case !found:
+			_, err := app.GetOnlyItem([]*api.WorkerInfo{}, "worker", name)
+			return observation{}, err
+		case node.StoppingTaskCount == nil:
+			return observation{}, errors.New("waiting for a drain needs feature level 2")
 		}
+		if node.Down && node.PinnedTaskCount > 0 {
+			return observation{}, fmt.Errorf("%s is down, and %d tasks wait for it because of their volumes; "+
+				"`quorate node ps %s` says how to release them", name, node.PinnedTaskCount, name)
+		}
+		liveCount, lostCount := node.TaskCount+node.GetStoppingTaskCount(), uint32(0)
+		if node.Down {
+			liveCount, lostCount = 0, liveCount
+		}
+		current := describeRemainingTasks(name, liveCount, lostCount, &highestCount)
+		if current.remaining < previousRemaining {
+			advancedAt = time.Now()
+		}
+		if previousRemaining = current.remaining; current.done {
+			return current, checkDraining(node)
+		}
+		if time.Since(advancedAt) >= maxObservationInterval {
+			current.cause = node.Message
+		}
+		if err := checkDraining(node); err != nil || time.Since(advancedAt) < drainStallDelay {
+			return current, err
+		}
+		result, err := conn.Read(ctx, app.NewWorkerTasksQuery(name))
+		if err != nil {
+			return observation{}, err
+		}
+		return explainStalledDrain(ctx, conn, current, node, result.Tasks)
 	}
 }
 

@@ -17,7 +17,7 @@ func ObserveInstance(conn *app.Connection, volume string, number uint32) Observe
 			isLost := instance.State == api.InstanceState_INSTANCE_STATE_LOST
 			if instance.Number == number && instance.State != api.InstanceState_INSTANCE_STATE_READY && (number != 0 || !isLost) {
 				return observation{
-					description: name + ": " + apijson.FormatEnum(instance.State), total: 1, remaining: 1, cause: instance.Message, isBlocked: isLost,
+					description: name + ": " + apijson.FormatEnum(instance.State), total: 1, remaining: 1, cause: instance.Message, isBlocked: instance.IsBlocked(),
 				}, nil
 			}
 		}

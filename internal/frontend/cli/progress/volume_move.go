@@ -30,9 +30,9 @@ func describeMove(name string, instance *api.VolumeInstanceInfo) (observation, e
 		return observation{description: name + ": moved to " + current.GetWorker(), completed: barSteps, total: barSteps, done: true}, nil
 	}
 	fraction := min(float64(move.CopiedBytes)/float64(max(move.TotalBytes, 1)), 1)
-	// A pass can take long without a visible change, so only a move that states an obstacle can time out.
+	// A pass can take long without a visible change, so only a move that states an obstacle other than a job can time out.
 	return observation{
 		description: name + ": " + move.FormatProgress(), completed: uint32(fraction * barSteps), total: barSteps,
-		remaining: 1, cause: move.Message, isJobActive: move.Message == "",
+		remaining: 1, cause: move.Message, isJobActive: move.Message == "" || move.AwaitsJob,
 	}, nil
 }

@@ -67,6 +67,7 @@ func changeInstance(ctx context.Context, conn *app.Connection, wait *progress.Op
 	if err := requireVolumeObjects(ctx, conn); err != nil {
 		return err
 	}
+	replicaNames := listReplicaNames(ctx, conn, wait, volume, number)
 	outcome, err := conn.Execute(ctx, operation)
 	if err != nil {
 		return err
@@ -79,13 +80,37 @@ func changeInstance(ctx context.Context, conn *app.Connection, wait *progress.Op
 	observers := []progress.Observer{progress.ObserveInstance(conn, volume, number)}
 	// The command has applied, so a failed read only shortens the wait. The first observer reports its cause.
 	if info, err := getVolume(ctx, conn, volume); err == nil && len(info.Services) > 0 && info.InstanceCount == 1 {
-		// With several instances, a service may wait for one that this command does not concern.
 		observers = append(observers, progress.ObserveEach(conn, info.Services, progress.ObserveScale(nil))...)
+	} else {
+		// With several instances, a service may wait for one that this command does not concern.
+		observers = append(observers, progress.ObserveReplicas(conn, append(replicaNames, listReplicaNames(ctx, conn, wait, volume, number)...))...)
 	}
 	if err := progress.WaitForGoals(ctx, conn, wait, outcome, observers...); err != nil {
 		return err
 	}
 	return conn.PrintOutcome(outcome, api.FormatInstanceName(volume, number))
+}
+
+// listReplicaNames returns the tasks that mount an instance, for a command that waits for them. It returns none if the read fails, because the
+// command or the wait for the instance then reports the cause.
+func listReplicaNames(ctx context.Context, conn *app.Connection, wait *progress.Options, volume string, number uint32) (names []string) {
+	if wait.Detach {
+		return nil
+	}
+	result, _ := conn.Read(ctx, &api.Query{Kind: api.QueryKind_QUERY_KIND_VOLUME_INSTANCES, Volume: volume})
+	return collectReplicaNames(result.GetVolumeInstances(), []*api.MoveVolume{{Volume: volume, Instance: number}})
+}
+
+// collectReplicaNames returns the tasks of those of instances that one of moves names.
+func collectReplicaNames(instances []*api.VolumeInstanceInfo, moves []*api.MoveVolume) (names []string) {
+	for _, instance := range instances {
+		if slices.ContainsFunc(moves, func(move *api.MoveVolume) bool {
+			return move.Volume == instance.Volume && move.Instance == instance.Number
+		}) {
+			names = append(names, instance.Tasks...)
+		}
+	}
+	return names
 }
 
 func newVolumeRemoveCommand(a *app.App) *cobra.Command {

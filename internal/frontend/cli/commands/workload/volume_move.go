@@ -13,6 +13,7 @@ import (
 	"github.com/quorate/quorate/client"
 	"github.com/quorate/quorate/internal/frontend/cli/app"
 	"github.com/quorate/quorate/internal/frontend/cli/flagvalue"
+	"github.com/quorate/quorate/internal/frontend/cli/lists"
 	"github.com/quorate/quorate/internal/frontend/cli/output"
 	"github.com/quorate/quorate/internal/frontend/cli/progress"
 )
@@ -94,20 +95,22 @@ func (d *volumeDrain) checkOptions(ctx context.Context, conn *app.Connection) er
 	return nil
 }
 
-// moveVolumes moves the instances off the drained workers, and waits for that. It continues after a rejection, which checkRemainingVolumes judges.
+// moveVolumes moves the instances off the drained workers, and waits until their replicas run. It continues after a rejection, which
+// checkRemainingVolumes judges.
 func (d *volumeDrain) moveVolumes(ctx context.Context, conn *app.Connection, wait *progress.Options, drain client.Outcome, workers []string) error {
 	if !d.isEnabled {
 		return nil
 	}
-	var observers []progress.Observer
+	var accepted []*api.MoveVolume
+	var replicaNames []string
 	for _, worker := range workers {
-		result, err := conn.Read(ctx, &api.Query{Kind: api.QueryKind_QUERY_KIND_VOLUME_INSTANCES, Worker: worker})
+		instances, err := readDrainedInstances(ctx, conn, worker)
 		if err != nil {
-			return fmt.Errorf("the drain applied, but the volumes of worker %s cannot be read: %w", worker, err)
+			return err
 		}
-		for _, move := range client.PlanVolumeDrain(result.VolumeInstances, worker) {
+		for _, move := range client.PlanVolumeDrain(instances, worker) {
 			if move.BandwidthLimit = d.bandwidthLimit; !d.command.Flags().Changed("bandwidth") {
-				keepBandwidthLimit(move, result.VolumeInstances)
+				keepBandwidthLimit(move, instances)
 			}
 			_, err := conn.Execute(ctx, &api.Operation{Kind: &api.Operation_MoveVolume{MoveVolume: move}})
 			if _, isRejected := errors.AsType[*client.RejectedError](err); isRejected {
@@ -115,9 +118,33 @@ func (d *volumeDrain) moveVolumes(ctx context.Context, conn *app.Connection, wai
 			} else if err != nil {
 				return err
 			} else {
-				observers = append(observers, progress.ObserveMove(conn, move.Volume, move.Instance))
+				accepted = append(accepted, move)
 			}
 		}
+		replicaNames = append(replicaNames, collectReplicaNames(instances, accepted)...)
 	}
-	return progress.WaitForGoals(ctx, conn, wait, drain, observers...)
+	observers := lists.Map(accepted, func(move *api.MoveVolume) progress.Observer {
+		return progress.ObserveMove(conn, move.Volume, move.Instance)
+	})
+	if err := progress.WaitForGoals(ctx, conn, wait, drain, observers...); err != nil || wait.Detach {
+		return err
+	}
+	for _, worker := range workers {
+		// A replica may have had no task at the first read.
+		instances, err := readDrainedInstances(ctx, conn, worker)
+		if err != nil {
+			return err
+		}
+		replicaNames = append(replicaNames, collectReplicaNames(instances, accepted)...)
+	}
+	return progress.WaitForGoals(ctx, conn, wait, drain, progress.ObserveReplicas(conn, replicaNames)...)
+}
+
+// readDrainedInstances returns the instances with a current or an earlier copy on worker.
+func readDrainedInstances(ctx context.Context, conn *app.Connection, worker string) ([]*api.VolumeInstanceInfo, error) {
+	result, err := conn.Read(ctx, &api.Query{Kind: api.QueryKind_QUERY_KIND_VOLUME_INSTANCES, Worker: worker})
+	if err != nil {
+		return nil, fmt.Errorf("the drain applied, but the volumes of worker %s cannot be read: %w", worker, err)
+	}
+	return result.VolumeInstances, nil
 }
