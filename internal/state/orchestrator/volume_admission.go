@@ -695,7 +695,10 @@ func (a *volumeAdmission) checkFreeStores(demand storeDemand) error {
 	return nil
 }
 
-func (objectRules) checkDeploy(existing *store.Service, next *api.ServiceSpec, _ uint32, _ *api.DeployService) error {
+func (o objectRules) checkDeploy(existing *store.Service, next *api.ServiceSpec, _ uint32, _ *api.DeployService) error {
+	if err := o.checkMovingService(existing, next); err != nil {
+		return err
+	}
 	var previous *api.ServiceSpec
 	if existing != nil {
 		previous = existing.Config.Spec
@@ -710,7 +713,7 @@ func (objectRules) measureRollback(*store.Service, *api.ServiceSpec) int { retur
 // checkRollback tries an automatic rollback on a fork. AdmitVolumes checks a manual one.
 func (o objectRules) checkRollback(s *store.Service, target *api.ServiceSpec, isAutomatic bool) error {
 	if !isAutomatic || len(store.ListBindings(target)) == 0 {
-		return nil
+		return o.checkMovingService(s, target)
 	}
 	trial := o.Fork()
 	cause := store.DeferCause(s.Rollout.Cause)

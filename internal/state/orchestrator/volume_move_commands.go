@@ -85,7 +85,7 @@ func (o objectRules) moveWithData(commandID certificate.Hash, operation *api.Mov
 
 // findMovedGroup returns the group of the instance with key. No instance of it may join a copy on the target, because each brings its own data.
 func (o objectRules) findMovedGroup(key uint64) *store.VolumeGroup {
-	g := o.store.FindGroupOf(key)
+	g := o.store.FindMovedGroupOf(key)
 	o.store.Block.Cost += g.ReadCount
 	for index := range g.Instances {
 		g.Instances[index].SharesCopies = false
@@ -147,8 +147,36 @@ func (a *volumeAdmission) checkMoves(s changedService) error {
 	return nil
 }
 
+// checkMovingService rejects two changes of s, which may be nil, to next that checkMoves does not: the removal of the last mount during a move, and
+// another image while a move has stopped the tasks, which neither worker would pull before it needs it.
+func (o objectRules) checkMovingService(s *store.Service, next *api.ServiceSpec) error {
+	c := &o.store.Catalog
+	if s == nil || len(s.Config.Bindings) == 0 || c.CountMovingCopies() == 0 || o.store.IsBelowLevel6() {
+		return nil
+	}
+	dropsMounts, changesImage := len(store.ListBindings(next)) == 0, next.GetTask().GetImage() != s.Config.Spec.GetTask().GetImage()
+	if !dropsMounts && !changesImage {
+		return nil
+	}
+	for _, move := range c.ListMoves() {
+		for _, moved := range move.Order.Copies {
+			v := c.GetVolume(store.GetVolumeID(moved.InstanceKey))
+			o.scanCost += 1 + len(v.Users)/store.RowsPerScanCost
+			switch {
+			case !slices.ContainsFunc(v.Users, func(user *statepb.VolumeUser) bool { return user.ServiceId == s.ID }):
+			case dropsMounts:
+				return rejectService(s, "its mounts cannot change while one of its volumes is moving; wait for that, or end it with 'quorate volume move --cancel'")
+			case move.Order.Phase != api.MovePhase_MOVE_PHASE_COPYING:
+				return rejectService(s, "its image cannot change while the move of one of its volumes sends the last changes; repeat the command after that")
+			}
+		}
+	}
+	return nil
+}
+
 // selectMoveTarget returns the worker with workerName or, if that is empty, the best one. It prefers a worker that takes
-// no part in another move, so that the transfers run in parallel.
+// no part in another move, so that the transfers run in parallel. Instances that no service mounts all go to the first suitable worker
+// instead, because a removed service may have mounted them together.
 func (o objectRules) selectMoveTarget(g *store.VolumeGroup, source *store.Worker, workerName string, authority MoveAuthority) (*store.Worker, error) {
 	if workerName != "" {
 		target, err := o.selectGroupTarget(g, workerName, authority)
@@ -160,9 +188,12 @@ func (o objectRules) selectMoveTarget(g *store.VolumeGroup, source *store.Worker
 	isSuitable := func(w *store.Worker) bool {
 		return w.Index != source.Index && w.Spec.GetAddress() != "" && authority.Placement.Admits(w.Terms) && o.scheduler.ExplainGroupRefusal(g, w, needsCopyOn(w)) == ""
 	}
+	isUnused := len(g.Members)+len(g.StoppedMembers) == 0 && !o.store.IsBelowLevel6()
 	isIdle := func(w *store.Worker) bool {
 		for range o.store.Catalog.ListMovesOf(w.StoreID) {
-			return false
+			if !isUnused {
+				return false
+			}
 		}
 		return isSuitable(w)
 	}

@@ -48,6 +48,14 @@ func (o objectRules) findChangeableVolume(name string) (*store.VolumeObject, err
 	return v, nil
 }
 
+// checkNotPaused rejects a command that would stop tasks during a pause, in which no successor starts.
+func (o objectRules) checkNotPaused() error {
+	if o.IsPaused() && !o.store.IsBelowLevel6() {
+		return rejectConflict("orchestration is paused, and the command would stop tasks; run 'quorate orchestration resume' first")
+	}
+	return nil
+}
+
 // findInstance returns the instance of v with number or, for 0, the one that lists the copy with copyID.
 func (o objectRules) findInstance(v *store.VolumeObject, number uint32, copyID uint64) (*statepb.InstanceRecord, error) {
 	c := &o.store.Catalog
@@ -117,7 +125,7 @@ func (o *Orchestrator) SelectVolume(commandID certificate.Hash, operation *api.S
 		return rejectConflict("copy %s belongs to %s; an instance can get one of its own copies, or that of a ready unnumbered instance",
 			api.FormatCopyID(copyID), c.FormatInstanceName(owner.Key))
 	}
-	if err := cmp.Or(rules.checkNotMoving(instance.Key), rules.checkSelectable(v, instance, selected)); err != nil {
+	if err := cmp.Or(rules.checkNotPaused(), rules.checkNotMoving(instance.Key), rules.checkSelectable(v, instance, selected)); err != nil {
 		return err
 	}
 	next := &statepb.InstanceRecord{
@@ -350,6 +358,9 @@ func (o objectRules) removeCopy(v *store.VolumeObject, instance *statepb.Instanc
 	if !store.ListsCopy(instance, id) {
 		return rejectNotFound("%s has no copy %s; 'quorate volume ps' lists its copies", c.FormatInstanceName(instance.Key), api.FormatCopyID(id))
 	}
+	if err := o.checkNotMoving(instance.Key); err != nil && !o.store.IsBelowLevel6() {
+		return err
+	}
 	removed := c.GetCopy(id)
 	for naming := range c.ListNamingInstances(removed) {
 		return rejectConflict("%s names copy %s; remove that instance, or select another copy first", c.FormatInstanceName(naming.Key), api.FormatCopyID(id))
@@ -433,7 +444,7 @@ func (objectRules) measureMove(*store.Service, uint32) int { return 0 }
 // moveGroup gives a new copy to each instance of g that is not usable on the worker with workerName, or on the best other worker.
 func (o objectRules) moveGroup(commandID certificate.Hash, g *store.VolumeGroup, workerName string, authority MoveAuthority) error {
 	o.store.Block.Cost += g.ReadCount
-	if err := o.checkMovableGroup(g, authority.Scope); err != nil {
+	if err := cmp.Or(o.checkMovableGroup(g, authority.Scope), o.checkNotPaused()); err != nil {
 		return err
 	}
 	for _, instance := range g.Instances {
@@ -516,7 +527,7 @@ func (o objectRules) checkMovableGroup(g *store.VolumeGroup, scope spec.Scope) e
 	if g.IsTooLarge {
 		return rejectConflict("%s", o.scheduler.ExplainGroupConflict(g))
 	}
-	isForeign := slices.ContainsFunc(g.Members, func(member store.GroupMember) bool { return !scope.Covers(member.Service.GetName()) })
+	isForeign := slices.ContainsFunc(slices.Concat(g.Members, g.StoppedMembers), func(member store.GroupMember) bool { return !scope.Covers(member.Service.GetName()) })
 	for _, instance := range g.Instances {
 		// A key that covers all services of a volume decides over its data anyway.
 		isForeign = isForeign || len(g.Members) == 0 && !scope.CoversVolume(instance.Volume.GetName())

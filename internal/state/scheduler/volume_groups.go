@@ -105,6 +105,11 @@ func (sc *Scheduler) findExcludingMember(g *store.VolumeGroup, w *store.Worker) 
 			return &g.Members[index]
 		}
 	}
+	for index, member := range g.StoppedMembers {
+		if !member.Revision.Placement.Admits(w.Terms) {
+			return &g.StoppedMembers[index]
+		}
+	}
 	return nil
 }
 
@@ -156,7 +161,7 @@ func (sc *Scheduler) ExplainGroupRefusal(g *store.VolumeGroup, w *store.Worker, 
 // ExplainGroupExclusion is ExplainGroupRefusal without the limits of FindShortage.
 func (sc *Scheduler) ExplainGroupExclusion(g *store.VolumeGroup, w *store.Worker, needsCopy func(*store.GroupInstance) bool) string {
 	if !sc.isReadOnly {
-		sc.store.Block.SearchCost += len(g.Instances) + len(g.Members)
+		sc.store.Block.SearchCost += len(g.Instances) + len(g.Members) + len(g.StoppedMembers)
 	}
 	switch {
 	case !w.IsSchedulable():

@@ -11,6 +11,8 @@ import (
 type VolumeGroup struct {
 	Instances []GroupInstance
 	Members   []GroupMember
+	// StoppedMembers has one replica of each service that would mount an instance after a scale-up. Only FindMovedGroupOf sets it.
+	StoppedMembers []GroupMember
 	// IsTooLarge is set if the search has ended at MaxGroupInstances, at more members than MaxWorkerTasks, or at maxGroupReads.
 	IsTooLarge bool
 	// ReadCount is the work of the search.
@@ -18,7 +20,8 @@ type VolumeGroup struct {
 
 	store *Store
 	// omitsEarlierRevisions is set if only the first member may have one.
-	omitsEarlierRevisions bool
+	omitsEarlierRevisions  bool
+	includesStoppedMembers bool
 	// isMember and instanceIndexes are nil while their lists have at most maxUnindexedEntries.
 	isMember        map[GroupMember]bool
 	instanceIndexes map[uint64]int
@@ -85,6 +88,9 @@ func (g *VolumeGroup) expand() {
 			isMounted := number != 0 && !use.Service.IsGlobal() && use.Binding.GetInstanceNumber(slot) == number
 			if isMounted && use.Service.Replicas >= max(slot, 1) && (use.IsCurrent() || !g.omitsEarlierRevisions) {
 				g.addReplicas(GroupMember{use.Service, use.Revision, slot})
+			}
+			if isMounted && g.includesStoppedMembers && use.IsCurrent() {
+				g.addStoppedReplicas(GroupMember{use.Service, use.Revision, slot})
 			}
 		}
 		g.IsTooLarge = g.IsTooLarge || g.ReadCount > maxGroupReads
