@@ -131,6 +131,8 @@ func (c *Client) ForwardPort(ctx context.Context, task *api.TaskReference, port 
 // forwardConnection resets connection after a failure, so that its peer does not take that for the end of the data.
 func (a *execAccess) forwardConnection(connection *net.TCPConn) error {
 	defer connection.Close()
+	// The kernel then resets it too if this process is killed.
+	_ = connection.SetLinger(0)
 	resetConnection := func() {
 		_ = connection.SetLinger(0)
 		_ = connection.Close()
@@ -138,7 +140,11 @@ func (a *execAccess) forwardConnection(connection *net.TCPConn) error {
 	// A write can be blocked on a peer that does not read.
 	defer context.AfterFunc(a.ctx, resetConnection)()
 	_, err := a.runSession(&workerpb.ExecRequest{}, taskexec.Streams{
-		Input: connection, Stdout: connection, OnOutputEnd: func() { _ = connection.CloseWrite() },
+		Input: connection, Stdout: connection, OnOutputEnd: func() {
+			// The output is complete, so Close must deliver the rest of it.
+			_ = connection.SetLinger(-1)
+			_ = connection.CloseWrite()
+		},
 	})
 	if err != nil {
 		resetConnection()

@@ -37,7 +37,7 @@ func extractArchive(archive io.Reader, name, target string, reportSkip func(name
 	case path.Clean(header.Name) != name:
 		return fmt.Errorf("the task has sent the entry %.128q, expected %q", header.Name, name)
 	case header.Typeflag == tar.TypeDir:
-		return extractDirectory(reader, header, target, reportSkip)
+		return extractDirectory(archive, reader, header, target, reportSkip)
 	case header.Typeflag == tar.TypeSymlink:
 		return fmt.Errorf("%q is a symbolic link to %.128q: copy that path instead", name, header.Linkname)
 	case header.Typeflag != tar.TypeReg:
@@ -51,14 +51,15 @@ func extractArchive(archive io.Reader, name, target string, reportSkip func(name
 		return err
 	}
 	defer root.Close()
-	return extractFile(root, filepath.Base(target), header, reader, func() error {
-		// tar pads a file that it cannot read to its end, and reports that only in its exit code.
-		_, err := io.Copy(io.Discard, archive)
+	files := &stagedFiles{root: root}
+	defer files.discard()
+	if err := files.addFile(filepath.Base(target), header, reader); err != nil {
 		return err
-	})
+	}
+	return files.install(archive)
 }
 
-func extractDirectory(reader *tar.Reader, first *tar.Header, target string, reportSkip func(name string)) error {
+func extractDirectory(archive io.Reader, reader *tar.Reader, first *tar.Header, target string, reportSkip func(name string)) error {
 	// The owner needs these rights to create the entries.
 	getMode := func(header *tar.Header) fs.FileMode { return header.FileInfo().Mode().Perm() | 0o700 }
 	if err := os.Mkdir(target, getMode(first)); err != nil && !errors.Is(err, fs.ErrExist) {
@@ -70,12 +71,12 @@ func extractDirectory(reader *tar.Reader, first *tar.Header, target string, repo
 	}
 	defer root.Close()
 	prefix := strings.TrimPrefix(path.Clean(first.Name)+"/", "./")
-	// A hard link may name only a file that this copy has written.
-	isExtracted := map[string]bool{}
+	files := &stagedFiles{root: root}
+	defer files.discard()
 	for {
 		header, err := reader.Next()
 		if errors.Is(err, io.EOF) {
-			return nil
+			return files.install(archive)
 		} else if err != nil {
 			return err
 		}
@@ -87,10 +88,10 @@ func extractDirectory(reader *tar.Reader, first *tar.Header, target string, repo
 		case header.Typeflag == tar.TypeDir:
 			err = root.MkdirAll(name, getMode(header))
 		case header.Typeflag == tar.TypeReg:
-			err = extractFile(root, name, header, reader, func() error { return nil })
-			isExtracted[name] = true
-		case header.Typeflag == tar.TypeLink && isExtracted[linkedName]:
-			err = linkFile(root, linkedName, name)
+			err = files.addFile(name, header, reader)
+		case header.Typeflag == tar.TypeLink && files.temporaryNames[linkedName] != "":
+			// A hard link may name only a file that this copy has written.
+			err = files.addLink(name, linkedName)
 		default:
 			reportSkip(prefix + name)
 		}
@@ -100,39 +101,59 @@ func extractDirectory(reader *tar.Reader, first *tar.Header, target string, repo
 	}
 }
 
-func generateTemporaryName(name string) string {
-	return filepath.Join(filepath.Dir(name), ".quorate-"+rand.Text())
+// stagedFiles holds the files of a copy under temporary names. tar pads a file that it cannot read to its end with zeros, and reports
+// that only at its exit.
+type stagedFiles struct {
+	root *os.Root
+	// renames has the temporary and the final names, in the order of the archive. temporaryNames has the last for each final name.
+	renames        [][2]string
+	temporaryNames map[string]string
 }
 
-// linkFile replaces name with a hard link to existingName.
-func linkFile(root *os.Root, existingName, name string) error {
-	temporaryName := generateTemporaryName(name)
-	if err := root.Link(existingName, temporaryName); err != nil {
-		return err
+// addName returns the temporary name of name.
+func (s *stagedFiles) addName(name string) string {
+	if s.temporaryNames == nil {
+		s.temporaryNames = map[string]string{}
 	}
-	// The rename also leaves temporaryName if name is already that file.
-	defer root.Remove(temporaryName) //nolint:errcheck // It usually does not exist.
-	return root.Rename(temporaryName, name)
+	temporaryName := filepath.Join(filepath.Dir(name), ".quorate-"+rand.Text())
+	s.renames, s.temporaryNames[name] = append(s.renames, [2]string{temporaryName, name}), temporaryName
+	return temporaryName
 }
 
-// extractFile replaces name only once content is complete and confirm has succeeded. The umask applies to the file's permissions.
-func extractFile(root *os.Root, name string, header *tar.Header, content io.Reader, confirm func() error) error {
-	temporaryName := generateTemporaryName(name)
-	file, err := root.OpenFile(temporaryName, os.O_WRONLY|os.O_CREATE|os.O_EXCL, header.FileInfo().Mode().Perm())
+// addFile applies the umask to the file's permissions.
+func (s *stagedFiles) addFile(name string, header *tar.Header, content io.Reader) error {
+	temporaryName := s.addName(name)
+	file, err := s.root.OpenFile(temporaryName, os.O_WRONLY|os.O_CREATE|os.O_EXCL, header.FileInfo().Mode().Perm())
 	if err != nil {
 		return err
 	}
 	_, err = io.Copy(file, content)
-	if err = errors.Join(err, file.Close()); err == nil {
-		err = errors.Join(confirm(), root.Chtimes(temporaryName, header.ModTime, header.ModTime))
+	return errors.Join(err, file.Close(), s.root.Chtimes(temporaryName, header.ModTime, header.ModTime))
+}
+
+func (s *stagedFiles) addLink(name, linkedName string) error {
+	existingName := s.temporaryNames[linkedName]
+	return s.root.Link(existingName, s.addName(name))
+}
+
+// install gives the files their names, once the rest of archive has ended without an error.
+func (s *stagedFiles) install(archive io.Reader) error {
+	if _, err := io.Copy(io.Discard, archive); err != nil {
+		return err
 	}
-	if err == nil {
-		err = root.Rename(temporaryName, name)
+	for _, names := range s.renames {
+		if err := s.root.Rename(names[0], names[1]); err != nil {
+			return err
+		}
 	}
-	if err != nil {
-		_ = root.Remove(temporaryName)
+	return nil
+}
+
+// discard also follows install, because a rename leaves the temporary name if the final one is already that file.
+func (s *stagedFiles) discard() {
+	for _, names := range s.renames {
+		_ = s.root.Remove(names[0])
 	}
-	return err
 }
 
 // writeArchive writes the file or directory at source under name, without owners. It follows source if that is a symbolic link.

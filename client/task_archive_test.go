@@ -101,6 +101,14 @@ func TestFailedExtractionKeepsTheExistingFile(t *testing.T) {
 	}
 }
 
+func TestFailedExtractionOfADirectoryReplacesNoFile(t *testing.T) {
+	archive, failure := buildArchive(t, "./", "./x", "./y = ./x", "./z"), errors.New("tar has padded a file")
+	directory := t.TempDir()
+	require.NoError(t, os.WriteFile(directory+"/x", []byte("old"), 0o600))
+	require.ErrorIs(t, extractArchive(io.MultiReader(bytes.NewReader(archive), iotest.ErrReader(failure)), ".", directory, nil), failure)
+	require.Equal(t, map[string]string{"x": "old"}, readRegularFiles(t, directory))
+}
+
 func TestSourcePathIsSplitAsByCp(t *testing.T) {
 	for source, expected := range map[string][2]string{
 		"/etc/hosts": {"/etc/", "hosts"}, "/etc/": {"/", "etc"}, "/etc/.": {"/etc/", "."}, "/": {"/", "."}, "file": {".", "file"}, "a/..": {"a/..", "."},

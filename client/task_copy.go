@@ -11,13 +11,10 @@ import (
 	"path"
 	"path/filepath"
 	"strings"
+	"sync"
 
 	"github.com/quorate/quorate/api"
-	"github.com/quorate/quorate/internal/wire/link"
 )
-
-// maxTarErrorBytes is how much of the error output of tar a copy keeps.
-const maxTarErrorBytes = 1 << 10
 
 // CopyOptions configures CopyFromTask and CopyToTask.
 type CopyOptions struct {
@@ -27,6 +24,9 @@ type CopyOptions struct {
 	Manager string
 	// OnSkip, unless nil, is called with the name of each symbolic link or special file that is not copied. The task may have chosen it.
 	OnSkip func(name string)
+	// OnChange, unless nil, is called with the name of each file that the task has written while it was copied, such as a log. The copy
+	// has the size that the file had at first. The calls of both functions do not overlap.
+	OnChange func(name string)
 }
 
 func (o CopyOptions) reportSkip(name string) {
@@ -37,7 +37,7 @@ func (o CopyOptions) reportSkip(name string) {
 
 // CopyFromTask copies the file or directory at taskPath, in a running container whose image has tar. If localPath is a directory,
 // the copy goes into it, and otherwise it gets that path. A taskPath that ends with "/." selects the content of a directory.
-// Symbolic links and special files are skipped. Whatever the task sends, nothing outside of the copy is written.
+// Symbolic links and special files are skipped. No file is replaced before all have arrived. Whatever the task sends, nothing outside of the copy is written.
 func (c *Client) CopyFromTask(ctx context.Context, task *api.TaskReference, taskPath, localPath string, options CopyOptions) error {
 	if taskPath == "" || localPath == "" {
 		return errors.New("a path of the copy is empty")
@@ -48,13 +48,19 @@ func (c *Client) CopyFromTask(ctx context.Context, task *api.TaskReference, task
 	} else if strings.HasSuffix(localPath, "/") {
 		return fmt.Errorf("%s is not a directory", localPath)
 	}
-	return c.readArchive(ctx, task, directory, name, options, func(archive io.Reader) error {
-		if err := extractArchive(archive, name, localPath, options.reportSkip); err != nil {
-			return err
+	// The archive and the messages of tar are read concurrently.
+	var mutex sync.Mutex
+	for _, report := range []*func(name string){&options.OnSkip, &options.OnChange} {
+		if original := *report; original != nil {
+			*report = func(name string) {
+				mutex.Lock()
+				defer mutex.Unlock()
+				original(name)
+			}
 		}
-		// Padding follows the last entry.
-		_, err := io.Copy(io.Discard, archive)
-		return err
+	}
+	return c.readArchive(ctx, task, directory, name, options, func(archive io.Reader) error {
+		return extractArchive(archive, name, localPath, options.reportSkip)
 	})
 }
 
@@ -129,6 +135,7 @@ func requiresDirectory(target string) bool {
 
 // isTaskDirectory uses tar, because the image need not have another program. It stops tar after the first entry.
 func (c *Client) isTaskDirectory(ctx context.Context, task *api.TaskReference, taskPath string, options CopyOptions) (bool, error) {
+	options.OnSkip, options.OnChange = nil, nil
 	err := c.readArchive(ctx, task, taskPath, ".", options, func(archive io.Reader) error {
 		if _, err := tar.NewReader(archive).Next(); !errors.Is(err, io.EOF) {
 			return err
@@ -136,37 +143,9 @@ func (c *Client) isTaskDirectory(ctx context.Context, task *api.TaskReference, t
 		_, err := io.Copy(io.Discard, archive)
 		return cmp.Or(err, errEmptyArchive)
 	})
-	if _, hasTarFailed := errors.AsType[*tarError](err); hasTarFailed {
+	// After any other failure, the copy could replace a link to a directory.
+	if failure, hasTarFailed := errors.AsType[*tarError](err); hasTarFailed && failure.lacksDirectory {
 		return false, nil
 	}
 	return err == nil, err
-}
-
-// tarError is an exit code of tar other than 0.
-type tarError struct {
-	exitCode int
-	output   []byte
-}
-
-func (e *tarError) Error() string {
-	return fmt.Sprintf("tar in the task exited with %d: %s", e.exitCode, link.QuoteRemoteText(strings.TrimSpace(string(e.output))))
-}
-
-// Write keeps the start of the error output.
-func (e *tarError) Write(data []byte) (int, error) {
-	e.output = append(e.output, data[:min(len(data), maxTarErrorBytes-len(e.output))]...)
-	return len(data), nil
-}
-
-func (c *Client) runTar(ctx context.Context, task *api.TaskReference, options CopyOptions, input io.Reader, output io.Writer, arguments ...string) error {
-	failure := &tarError{}
-	exitCode, err := c.Exec(ctx, task, ExecOptions{
-		// GNU tar takes further options from TAR_OPTIONS, and would replace escape sequences in the names that it is given.
-		Command: append([]string{"tar"}, arguments...), Environment: []string{"TAR_OPTIONS=--no-unquote"},
-		User: options.User, Manager: options.Manager, Stdin: input, Stdout: output, Stderr: failure,
-	})
-	if failure.exitCode = exitCode; err == nil && exitCode != 0 {
-		return failure
-	}
-	return err
 }

@@ -13,9 +13,21 @@ blocks in its read until the next agent kills it. The agent keeps its own descri
 
 A wrapper in the container that expects an end marker was not built: it needs a program in every container, and changes the process tree.
 
-**Test.** `TestCrashOfTheAgentDoesNotEndTheInputOfACommand`, `TestRelayKeepsTheConnectionOpenWithoutTheAgent`, `TestDeathOfTheRelayIsAnErrorAndLeavesTheInputOpen`.
+**Second fix, for a kill of both.** Without a surviving process, only the kernel can act. The agent holds a pair of sockets with `O_ASYNC`, whose owner is the process group of the command
+and whose signal is `SIGSTOP`. The close of either socket signals that owner. A message in the pair holds the connection to the engine, so the engine sees its end only after the signal.
+The next agent kills the stopped group.
 
-**Cost.** One process for each session, and one more copy of its output.
+The kernel sends that signal only if the agent is root or has the process's user, and ignores `CAP_KILL`. These ways for the packaged agent, which is not root, were rejected by reading:
 
-**What remains.** A kill of the agent and the relay together, as of their whole control group, still ends the input (`TestKillOfTheAgentAndTheRelayLeavesTheInputOpen`, which is expected to fail).
-The packaged unit kills only the agent. A stop or a kill of Docker Engine 20.10 with live restore did not end the input, in one trial of each.
+- `PTRACE_O_EXITKILL` acts only after the kernel has closed the agent's descriptors, reaches only the traced process, and takes its debugger's place.
+- The engine could hold the descriptor in a request that it never reads. That depends on its HTTP server, and leaks a connection for each session.
+- The descriptor store of systemd would be a third mechanism, for a unit that already kills only the agent.
+
+**Test.** `TestCrashOfTheAgentDoesNotEndTheInputOfACommand`, `TestKillOfTheAgentAndItsRelayDoesNotEndTheInputOfACommand`, `TestGuardStopsTheProcessBeforeItsInputEnds`,
+`TestRelayKeepsTheConnectionOpenWithoutTheAgent`, `TestDeathOfTheRelayIsAnErrorAndLeavesTheInputOpen`.
+
+**Cost.** One process and two sockets for each session, and one more copy of its output.
+
+**What remains.** A kill of the agent and the relay together still ends the input if the agent is not root (`TestKillOfTheAgentAndTheRelayLeavesTheInputOpen`, which is expected to fail).
+The packaged unit kills only the agent, except with `systemctl kill`. So does such a kill for a reader in another process group, and in the milliseconds before the engine has reported the PID.
+A stop or a kill of Docker Engine 20.10 with live restore did not end the input, in one trial of each.

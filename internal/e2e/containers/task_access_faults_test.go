@@ -4,13 +4,19 @@ import (
 	"bufio"
 	"fmt"
 	"io"
+	"net"
 	"os"
 	"os/exec"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
 
 	"github.com/moby/moby/client"
+	"github.com/prometheus/procfs"
 	"github.com/samber/lo"
 	"github.com/stretchr/testify/require"
 )
@@ -41,6 +47,49 @@ func TestCrashOfTheAgentDoesNotEndTheInputOfACommand(t *testing.T) {
 	f.waitUntil("the end of the command", func() bool { return !f.hasProcess("accepted") })
 	f.waitUntil("access to the task", func() bool { return f.newShellCommand("quorate task exec web.1 id").Run() == nil })
 	f.expectExitCode("quorate task exec web.1 cat /tmp/accepted", 1, "No such file")
+}
+
+func TestKillOfTheAgentAndItsRelayDoesNotEndTheInputOfACommand(t *testing.T) {
+	f := newFixture(t, 1)
+	f.pushBusybox()
+	f.expectSuccess("service create --name web REGISTRY/busybox nc -ll -p 9000 -e cat", "")
+	t.Run("a killed port-forward resets its connections", f.checkKillOfPortForward)
+	command, input, output := f.startScript("cat && echo > /tmp/accepted")
+	lo.Must(io.WriteString(input, "partial"))
+	lo.Must(io.ReadFull(output, make([]byte, len("partial"))))
+	agentPID := strings.TrimSpace(string(lo.Must(os.ReadFile(filepath.Join(f.directory, "worker1", "pid")))))
+	relayCount := 0
+	for _, process := range lo.Must(procfs.AllProcs()) {
+		stat, err := process.Stat()
+		if arguments, _ := process.CmdLine(); err == nil && strconv.Itoa(stat.PPID) == agentPID && slices.Contains(arguments, "exec-relay") {
+			// A stopped agent does not notice the death of the relay.
+			f.signalNode("worker1", syscall.SIGSTOP)
+			require.NoError(t, syscall.Kill(process.PID, syscall.SIGKILL))
+			relayCount++
+		}
+	}
+	f.signalNode("worker1", syscall.SIGKILL)
+	require.Equal(t, 1, relayCount)
+	_ = command.Wait()
+	require.Never(t, func() bool { return !f.hasProcess("accepted") }, 2*time.Second, 100*time.Millisecond, "the command has ended without an agent")
+	f.waitUntil("the restart of the agent", func() bool { return len(lo.Must(f.RestartExited())) > 0 })
+	f.waitUntil("the end of the command", func() bool { return !f.hasProcess("accepted") })
+	f.waitUntil("access to the task", func() bool { return f.newShellCommand("quorate task exec web.1 id").Run() == nil })
+	f.expectExitCode("quorate task exec web.1 cat /tmp/accepted", 1, "No such file")
+}
+
+func (f *fixture) checkKillOfPortForward(t *testing.T) {
+	command := f.newShellCommand("exec quorate task port-forward web.1 0:9000 2>&1")
+	output := bufio.NewReader(lo.Must(command.StdoutPipe()))
+	require.NoError(t, command.Start())
+	defer func() { _, _ = command.Process.Kill(), command.Wait() }()
+	connection := lo.Must((&net.Dialer{}).DialContext(t.Context(), "tcp", strings.Fields(lo.Must(output.ReadString('\n')))[1]))
+	defer connection.Close()
+	lo.Must(io.WriteString(connection, "partial"))
+	lo.Must(io.ReadFull(connection, make([]byte, len("partial"))))
+	require.NoError(t, command.Process.Kill())
+	_, err := io.ReadAll(connection)
+	require.ErrorIs(t, err, syscall.ECONNRESET)
 }
 
 func TestPauseOfTheAgentLeavesTheOutputOfACommandComplete(t *testing.T) {

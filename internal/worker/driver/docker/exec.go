@@ -99,6 +99,8 @@ type execProcess struct {
 	// attached uses relay as its connection.
 	attached client.HijackedResponse
 	relay    *execrelay.Connection
+	// inputGuard is nil for a process whose input has no end.
+	inputGuard *execrelay.InputGuard
 	// pid is 0 until the process is known to have started. With it, a kill needs no engine.
 	pid       int
 	hasExited atomic.Bool
@@ -131,6 +133,9 @@ func (d *Driver) StartProcess(ctx context.Context, taskID uint64, command taskex
 	}
 	if err = p.attachThroughRelay(ctx, size); err == nil {
 		err = p.waitForStart(ctx)
+	}
+	if err == nil && command.HasInput && !p.hasTerminal {
+		p.inputGuard, err = p.relay.GuardInput(p.pid)
 	}
 	if err != nil {
 		return nil, errors.Join(err, p.Close())
@@ -195,6 +200,7 @@ func (p *execProcess) CloseWrite() error {
 		// A terminal's input has no end. The engine would end the output instead, and leave the process running.
 		return nil
 	}
+	defer p.inputGuard.Release()
 	return p.attached.CloseWrite()
 }
 
@@ -226,7 +232,7 @@ func (p *execProcess) Close() (err error) {
 	if !p.hasExited.Load() {
 		err = p.killSession()
 	}
-	if p.relay != nil {
+	if p.inputGuard.Release(); p.relay != nil {
 		// The relay of a process that may still run keeps its input open.
 		if _ = p.relay.Close(); err == nil {
 			p.relay.Kill()

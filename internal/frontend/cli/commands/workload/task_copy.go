@@ -33,6 +33,7 @@ func newTaskCopyCommand(a *app.App) *cobra.Command {
 			}
 			output.PrintLine(a.Stderr, "Warning: skipped %q, which is a symbolic link or a special file", name)
 		}
+		options.OnChange = func(name string) { output.PrintLine(a.Stderr, "Warning: %q has changed while it was copied", name) }
 		sourceTask, sourcePath := splitCopyArgument(arguments[0])
 		targetTask, targetPath := splitCopyArgument(arguments[1])
 		switch {

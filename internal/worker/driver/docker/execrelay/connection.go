@@ -19,6 +19,7 @@ import (
 // exec process therefore ends only by CloseWrite, or when both the agent and the relay have exited.
 type Connection struct {
 	net.Conn
+	engine  *net.UnixConn
 	command *exec.Cmd
 	control io.Writer
 	output  *os.File
@@ -40,7 +41,7 @@ func Start(engine *net.UnixConn) (*Connection, error) {
 	}
 	defer outputWriter.Close()
 	var message strings.Builder
-	c := &Connection{Conn: engine, output: output, exited: make(chan struct{}), command: &exec.Cmd{
+	c := &Connection{Conn: engine, engine: engine, output: output, exited: make(chan struct{}), command: &exec.Cmd{
 		Path: "/proc/self/exe", Args: []string{programName, strconv.FormatInt(readMonotonicNs(), 10)}, Env: []string{}, Dir: "/",
 		Stderr: &message, ExtraFiles: []*os.File{shared, outputWriter}, SysProcAttr: &syscall.SysProcAttr{Setsid: true},
 	}}
@@ -90,7 +91,7 @@ func (c *Connection) Read(buffer []byte) (int, error) {
 }
 
 // CloseWrite ends the input of the exec process.
-func (c *Connection) CloseWrite() error { return c.Conn.(*net.UnixConn).CloseWrite() }
+func (c *Connection) CloseWrite() error { return c.engine.CloseWrite() }
 
 // Close ends the other calls. As after a crash of the agent, the relay stays until the exec process has exited.
 func (c *Connection) Close() error { return errors.Join(c.Conn.Close(), c.output.Close()) }

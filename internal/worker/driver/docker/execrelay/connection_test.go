@@ -5,6 +5,7 @@ import (
 	"io"
 	"net"
 	"os"
+	"os/exec"
 	"syscall"
 	"testing"
 
@@ -12,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/quorate/quorate/internal/verify/knownissue"
+	"github.com/quorate/quorate/internal/verify/prerequisite"
 )
 
 // startRelay returns both ends of a connection with a relay.
@@ -60,6 +62,33 @@ func TestDeathOfTheRelayIsAnErrorAndLeavesTheInputOpen(t *testing.T) {
 	require.NoError(t, err)
 }
 
+func TestGuardStopsTheProcessBeforeItsInputEnds(t *testing.T) {
+	for _, closeOrder := range [][]int{{0, 1}, {1, 0}, nil} {
+		command := exec.CommandContext(t.Context(), prerequisite.RequireProgram(t, "sleep"), "1000")
+		command.Dir, command.SysProcAttr = t.TempDir(), &syscall.SysProcAttr{Setsid: true}
+		require.NoError(t, command.Start())
+		connection, engine := startRelay(t)
+		guard := lo.Must(connection.GuardInput(command.Process.Pid))
+		require.NoError(t, connection.Close())
+		connection.Kill()
+		// The death of the agent closes the sockets in either order.
+		for _, index := range closeOrder {
+			require.NoError(t, syscall.Close(guard.sockets[index]))
+		}
+		if closeOrder == nil {
+			guard.Release()
+		}
+		lo.Must(io.ReadAll(engine))
+		// A process takes SIGSTOP before this signal, whose number is higher and which otherwise ends it.
+		require.NoError(t, command.Process.Signal(syscall.SIGXCPU))
+		var status syscall.WaitStatus
+		lo.Must(syscall.Wait4(command.Process.Pid, &status, syscall.WUNTRACED, nil))
+		require.Equal(t, closeOrder != nil, status.Stopped(), "the order %v gives the status %#x", closeOrder, status)
+		_, _ = command.Process.Kill(), command.Wait()
+	}
+}
+
+// This is the case of an agent that is not root, for which InputGuard has no effect.
 func TestKillOfTheAgentAndTheRelayLeavesTheInputOpen(t *testing.T) {
 	connection, engine := startRelay(t)
 	lo.Must(io.WriteString(connection, "partial"))
