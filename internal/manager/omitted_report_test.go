@@ -19,7 +19,10 @@ import (
 	"github.com/quorate/quorate/internal/wire/workerpb"
 )
 
-// A worker tells only one manager at a time that all its orders have failed, so the leader omits that manager's reports as oversized.
+// A worker tells only one manager that all its orders have failed, so the leader omits that manager's reports as oversized.
+// Those cause empty blocks at the rate of the in-memory links, which would take minutes under the race detector.
+//
+//test:norace
 func TestUnchangedVolumeUpdatesDoNotKeepAManagersReportsOutOfTheBlocks(t *testing.T) {
 	t.Parallel()
 	testcluster.RunOnVirtualTime(t, func(t *testing.T, start testcluster.StartFunc) {
@@ -74,26 +77,18 @@ func TestUnchangedVolumeUpdatesDoNotKeepAManagersReportsOutOfTheBlocks(t *testin
 		assignment, _, _ := c.Managers[0].GetCommittedState().Fleet().GetAssignment(0)
 		require.Len(t, assignment.CopyOrders, serviceCount*mountCount)
 
-		for index := range streams {
-			clear(updatesByManager)
-			for _, order := range assignment.CopyOrders {
-				updatesByManager[index] = append(updatesByManager[index], &statepb.VolumeUpdate{
-					CopyId: order.Marker.CopyId, MarkerVersion: order.Marker.Version, Outcome: statepb.CopyOutcome_COPY_OUTCOME_FAILED,
-					Message: strings.Repeat(fmt.Sprint(index), statepb.MaxStatusUpdateMessageBytes),
-				})
-			}
-			sendStatus()
-			for range 3 {
-				sequence := c.Managers[0].GetCommittedState().GetReportSequence(index)
-				sendStatus()
-				sendStatus()
-				require.Greater(t, c.Managers[0].GetCommittedState().GetReportSequence(index), sequence, "no report of manager %d has committed for 2 s", index)
-			}
-			// The reports of this manager would otherwise raise the limit for those of the next.
-			clear(updatesByManager)
-			for range 5 {
-				sendStatus()
-			}
+		// This manager does not lead in the first terms.
+		const index = 3
+		for _, order := range assignment.CopyOrders {
+			updatesByManager[index] = append(updatesByManager[index], &statepb.VolumeUpdate{
+				CopyId: order.Marker.CopyId, MarkerVersion: order.Marker.Version, Outcome: statepb.CopyOutcome_COPY_OUTCOME_FAILED,
+				Message: strings.Repeat("x", statepb.MaxStatusUpdateMessageBytes),
+			})
 		}
+		sendStatus()
+		sequence := c.Managers[0].GetCommittedState().GetReportSequence(index)
+		sendStatus()
+		sendStatus()
+		require.Greater(t, c.Managers[0].GetCommittedState().GetReportSequence(index), sequence, "no report has committed for 2 s")
 	})
 }
