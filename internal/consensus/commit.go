@@ -73,6 +73,9 @@ func (c *Core) commitBlocks() bool {
 			Block: &peerpb.Block{Header: final.signed, Payload: final.payload},
 			Proof: &api.CheckpointProof{Ancestors: ancestors[index:], Certificate: next.commit},
 		})
+		if !final.isJournaled {
+			c.output.UnjournaledCommits = append(c.output.UnjournaledCommits, c.output.Commits[len(c.output.Commits)-1].Block)
+		}
 		c.settleRejoinNonce(final.header.RejoinNonce)
 		c.accuseFalseVoters(final)
 		c.reportCommit(final, next.acceptedAt)

@@ -50,6 +50,8 @@ type Output struct {
 	Execution *BackgroundExecution
 	// Commits are final blocks, oldest first.
 	Commits []OpaqueCommitted
+	// UnjournaledCommits are the blocks of Commits that have never been in Blocks. They must be durable before a later Signed is confirmed.
+	UnjournaledCommits []*peerpb.Block
 	// RejoinNonces are the nonces in the headers of Commits.
 	RejoinNonces []certificate.Hash
 	Evidence     []*api.Evidence

@@ -14,7 +14,7 @@ func (n *Node) describeDiskStall() string {
 	switch journal, log := &n.journal, &n.log; {
 	case journal.syncedSequence < journal.sequence && n.now.Sub(journal.writeStartedAt) >= diskStallTimeout:
 		return fmt.Sprintf("a write of the signing journal in %s has not finished within %s", n.config.Keys.Directory(), diskStallTimeout)
-	case log.queuedBytes >= maxQueuedLogBytes && log.finishedJob < log.startedJob && n.now.Sub(log.jobStartedAt) >= diskStallTimeout:
+	case (log.queuedBytes >= maxQueuedLogBytes || n.isJournalAwaitingLog()) && log.finishedJob < log.startedJob && n.now.Sub(log.jobStartedAt) >= diskStallTimeout:
 		return fmt.Sprintf("a write of the log in %s has not finished within %s", n.config.DataDirectory, diskStallTimeout)
 	}
 	return ""

@@ -50,6 +50,12 @@ type signingJournal struct {
 	// pending is the encoding of the next record, and spareBuffer that of the last one.
 	pending, spareBuffer []byte
 	mustWrite            bool
+	// pendingBlocks are the blocks that appendOutput has added to pending.
+	pendingBlocks []*peerpb.Block
+	// needsLogSync is set while a final block is only in the unsynced log. The next signature then requests signatureSync,
+	// for which its write waits.
+	needsLogSync  bool
+	signatureSync syncTicket
 	// pendingSignedCount counts the signing records in pending whose confirmation the current core awaits.
 	pendingSignedCount int
 
@@ -122,6 +128,7 @@ func (j *signingJournal) takePending() []byte {
 	})
 	encoded := j.pending
 	j.pending, j.spareBuffer, j.mustWrite, j.pendingSignedCount = j.spareBuffer[:0], encoded, false, 0
+	j.pendingBlocks = nil
 	return encoded
 }
 
@@ -129,6 +136,7 @@ func (j *signingJournal) takePending() []byte {
 func (j *signingJournal) appendOutput(blocks []*peerpb.Block, signed *peerpb.SigningRecord) {
 	if len(blocks) > 0 {
 		j.appendPending(&peerpb.JournalRecord{Blocks: blocks})
+		j.pendingBlocks = append(j.pendingBlocks, blocks...)
 	}
 	if signed != nil {
 		j.appendPending(&peerpb.JournalRecord{Signing: []*peerpb.SigningRecord{signed}})
@@ -228,13 +236,14 @@ func (n *Node) prepareRotation() bool {
 // writeJournal starts the next write, unless one is in progress.
 func (n *Node) writeJournal() {
 	journal := &n.journal
-	if journal.syncedSequence < journal.sequence || !journal.mustWrite || n.failure != nil {
+	if journal.syncedSequence < journal.sequence || !journal.mustWrite || n.isJournalAwaitingLog() || n.failure != nil {
 		return
 	}
 	write := journal.file.Append
 	if n.prepareRotation() {
 		// The summary covers the pending records. Restored before it, their votes would hide the older ones in it.
 		journal.pending = journal.pending[:0]
+		journal.appendPending(&peerpb.JournalRecord{Blocks: n.listPendingFinalBlocks()})
 		n.appendSummary()
 		write, journal.summaryBytes, journal.rotationSync = journal.file.Rotate, len(journal.pending), 0
 	}

@@ -47,8 +47,8 @@ type logJob struct {
 	firstSegment uint64
 }
 
-// blockLog is the log of final blocks, with an index. No signature depends on it, so it is written in the background,
-// and synced only before the journal or a snapshot relies on it.
+// blockLog is the log of final blocks, with an index. It is written in the background, and synced only before a
+// signature, the journal or a snapshot relies on it.
 type blockLog struct {
 	records *storage.Log
 	// final is a gapless part of the chain that ends at the last written block. Its elements never change, so

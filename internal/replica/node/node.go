@@ -256,6 +256,9 @@ func (n *Node) stepCore() bool {
 	if n.stopOnError(output.Failure) {
 		return false
 	}
+	if output.Signed != nil {
+		n.requestLogSyncForSignature()
+	}
 	// Step publishes the read barrier before the journal can confirm a signature.
 	n.journal.appendOutput(output.Blocks, output.Signed)
 	for _, envelope := range output.Messages {
@@ -268,7 +271,7 @@ func (n *Node) stepCore() bool {
 		n.startExecution(output.Execution)
 	}
 	if len(output.Commits) > 0 {
-		n.applyCommits(output.Commits, output.RejoinNonces)
+		n.applyCommits(&output)
 	}
 	n.scheduleWake(output.WakeAt)
 	return output.WakeAt.Equal(n.now) || n.executingCore != nil
@@ -294,15 +297,17 @@ func (n *Node) runInBackground(job func() (finish func())) {
 }
 
 // applyCommits delivers final blocks before anything else, and then records them.
-func (n *Node) applyCommits(commits []consensus.OpaqueCommitted, rejoinNonces []certificate.Hash) {
+func (n *Node) applyCommits(output *consensus.Output) {
+	commits := output.Commits
 	last := &commits[len(commits)-1]
 	if n.isEpochOver = last.Checkpoint.EndsEpoch(); n.isEpochOver {
 		n.publishStatus()
 	}
 	n.config.Application.Commit(commits)
-	n.finishRejoin(rejoinNonces)
+	n.finishRejoin(output.RejoinNonces)
 	n.publishStatus()
 	n.creditSyncClients(n.log.appendCommits(n.now, commits))
+	n.recordUnjournaledBlocks(output.UnjournaledCommits)
 	for index := range commits {
 		n.scheduleSnapshot(&commits[index])
 	}
