@@ -45,3 +45,5 @@ stopped every symbolic link of the test for confinement, because none was in the
 
 - The target does not pull the images before the stop, so a first pull is part of the downtime. Assignments carry specs and registry credentials only for tasks.
 - A move reserves no room on the target. It checks before the stop and at the commit.
+
+Feature level 6 has [built both](move-transaction.md).

@@ -1,0 +1,11 @@
+# TASK-179: two commands passed the guard of a move
+
+**Found by** an independent tester (a model), on real processes of release 0.5.0.
+
+**How it showed.** During a move, an update that removed a service's last mount was accepted, and its automatic rollback was then rejected. `volume rm --copy` was accepted too.
+
+**Cause.** The admission of volumes reads only services that still have a mount. The removal of a copy had no check.
+
+**Fix.** At feature level 6 both are rejected, and so is a rollback that removes the last mount.
+
+**Tests.** `TestMoveRejectsTheRemovalOfACopyOrOfTheLastMount`.
