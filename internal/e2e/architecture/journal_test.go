@@ -47,7 +47,7 @@ parentheses, unless the bug is fixed. ` + "`scripts/generate`" + ` writes this p
 `
 
 // bugTitle captures the summary and the status in the first line of an entry.
-var bugTitle = regexp.MustCompile(`^# (.*?)(?: \((open|partly fixed|open below level 5|inherent)\))?\n`)
+var bugTitle = regexp.MustCompile(`^# (.*?)(?: \((open|partly fixed|open below level [56]|inherent)\))?\n`)
 
 var digitRun = regexp.MustCompile(`\d+`)
 
@@ -72,6 +72,7 @@ func TestBugIndexListsEveryEntryWithItsStatus(t *testing.T) {
 	expected := bugIndexIntroduction
 	for _, section := range [][2]string{
 		{"open", "Open"}, {"partly fixed", "Partly fixed"},
+		{"open below level 6", "Open below feature level 6"},
 		{"open below level 5", "Open below feature level 5"}, {"inherent", "Inherent limits"}, {"", "Fixed"},
 	} {
 		if lines := linesByStatus[section[0]]; lines != "" {

@@ -18,7 +18,7 @@ var (
 	// issueRow captures the ID of a table row, and the mark of a bug without a reproduction.
 	issueRow = regexp.MustCompile(`(?m)^\| \[([A-Z]+-\d+)(†?)\]\(`)
 	// journalTitle captures the ID and the status in the title of an entry whose bug is not fixed.
-	journalTitle = regexp.MustCompile(`^# ([A-Z]+-\d+): .*\((open|partly fixed|open below level 5|inherent)\)\n`)
+	journalTitle = regexp.MustCompile(`^# ([A-Z]+-\d+): .*\((open|partly fixed|open below level [56]|inherent)\)\n`)
 	// quotedID captures an ID in the source of a test.
 	quotedID = regexp.MustCompile(`"((?:CLIENT|HALT|LOSS|NET|SEC|TASK|TEST|TOOL)-\d+)"`)
 )
@@ -34,7 +34,7 @@ func readListedIssues(t *testing.T) map[string]listedIssue {
 	issues := map[string]listedIssue{}
 	for path, statuses := range map[string][]string{
 		"README.md":                              {"open", "partly fixed"},
-		"docs/internals/earlier-level-issues.md": {"open below level 5", "inherent"},
+		"docs/internals/earlier-level-issues.md": {"open below level 6", "open below level 5", "inherent"},
 	} {
 		page, err := fs.ReadFile(repositoryFiles, path)
 		require.NoError(t, err)

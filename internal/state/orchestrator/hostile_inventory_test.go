@@ -10,6 +10,7 @@ import (
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/internal/state/store"
+	"github.com/quorate/quorate/internal/verify/knownissue"
 	"github.com/quorate/quorate/internal/wire/statepb"
 )
 
@@ -81,4 +82,22 @@ func TestInventoryLimitAppliesToAllStoresOfAWorker(t *testing.T) {
 	}
 	require.InDelta(t, expectedMarkerCount, s.fleet.store.Catalog.CountLostInstances()/instancesPerMarker, 1)
 	require.Equal(t, s.fleet.store.Workers.Get(2).InventoryUsage.ByteCount, lo.Must(reloadFleet(s.fleet)).store.Workers.Get(2).InventoryUsage.ByteCount)
+}
+
+func TestSnapshotOfLevel5LoadsAfterAMarkerHasTakenTheCopyIDOfAMove(t *testing.T) {
+	s := newOnceRestoredSimulation(level5Reporter{t})
+	s.deployAndSettle(constrainToWorker("worker-0", makeMountingSpec("other", 1, `source: "logs"`)))
+	s.checked = false
+	copyID := s.beginMove().Order.Copies[0].Marker.CopyId
+	s.reportFalseMarkers("other", makeFalseMarker(copyID, s.fleet.store.Catalog.FindVolume("logs").Definition, 1))
+	s.reportMove(0, &statepb.MoveUpdate{IsConverged: true})
+	s.runUntil(1000, func() bool { return s.getMove().Order.Phase == api.MovePhase_MOVE_PHASE_FINISHING })
+	s.reportMove(1, &statepb.MoveUpdate{IsComplete: true})
+	checkRoot := func() error {
+		return lo.Validate(lo.Must(reloadFleet(s.fleet)).store.Trees.AssignmentsRoot() == s.fleet.store.Trees.AssignmentsRoot(), "the snapshot has another assignments root")
+	}
+	violation := checkRoot()
+	s.removeNamedWorker(faultyWorkerName, true)
+	require.NoError(t, checkRoot(), "after the workaround")
+	knownissue.ExpectFailure(t, "HALT-112", violation)
 }
