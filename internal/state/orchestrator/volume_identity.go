@@ -33,7 +33,7 @@ func (a *volumeAdmission) checkIdentities(s changedService) error {
 		case b.Mount.GetExternal():
 			err = a.checkExternalMount(s, b, slices.ContainsFunc(previous, usesVolume))
 		default:
-			err = cmp.Or(a.checkLocation(s, b), a.checkHiddenFiles(s, b))
+			err = cmp.Or(a.checkLocation(s, b), a.checkHiddenFiles(s, b, previous))
 		}
 		if err != nil {
 			return err
@@ -84,14 +84,19 @@ func (a *volumeAdmission) checkLocation(s changedService, b *store.Binding) erro
 	return nil
 }
 
-// checkHiddenFiles rejects the new mount b if a client has generated it below a mount whose volume may have files at that path.
-func (a *volumeAdmission) checkHiddenFiles(s changedService, b *store.Binding) error {
-	if !b.IsImplicit() || a.hadInstances(b.Pattern) {
+// checkHiddenFiles rejects the new mount b if a client has generated it below a mount whose volume may have files at that path: either
+// the previous revision has used that volume without b, or the volume of b has no data yet.
+func (a *volumeAdmission) checkHiddenFiles(s changedService, b *store.Binding, previous []store.Binding) error {
+	if !b.IsImplicit() {
 		return nil
 	}
 	for _, outer := range s.Config.Bindings {
-		if outer.Mount.Contains(b.Mount.GetTarget()) && a.hadInstances(outer.Pattern) {
-			return rejectService(s.Service, "the new volume for the image's VOLUME path %s would hide the files that volume %s has there; %s",
+		if !outer.Mount.Contains(b.Mount.GetTarget()) || !a.hadInstances(outer.Pattern) {
+			continue
+		}
+		a.cost += len(previous)
+		if slices.ContainsFunc(previous, func(earlier store.Binding) bool { return earlier.Pattern == outer.Pattern }) || !a.hadInstances(b.Pattern) {
+			return rejectService(s.Service, "the volume for the image's VOLUME path %s would hide the files that volume %s has there; %s",
 				spec.Quote(b.Mount.GetTarget()), spec.Quote(outer.Pattern), api.HiddenFilesRemedy)
 		}
 	}

@@ -52,7 +52,7 @@ func (s *restoreSimulation) deployAndSettle(service *api.ServiceSpec) {
 func (s *restoreSimulation) restoreBackup() {
 	s.fleet = s.backup
 	s.runBlock(func(o *Orchestrator) {
-		o.RaiseFeatureLevel(5)
+		o.RaiseFeatureLevel(max(5, o.store.FeatureLevel))
 		o.PrepareRestore()
 	})
 	s.reportStores()

@@ -78,6 +78,8 @@ func (sc *Scheduler) formatMoveRemedies(key uint64, w *store.Worker) string {
 	switch info := sc.DescribeMove(key); {
 	case info != nil:
 		return "that is moving to worker " + info.TargetWorker + ", and 'quorate volume ps' shows the progress"
+	case !sc.store.IsBelowLevel6():
+		return sc.formatDataRemedies(key, w)
 	case w.Down || store.GetInstanceNumber(key) == 0 || !IsCopyable(sc.store.Catalog.GetVolume(store.GetVolumeID(key)).Definition):
 		return formatMoveCommand(name)
 	}

@@ -219,7 +219,7 @@ func (sc objectPlacement) findPendingUser(v *store.VolumeObject, w *store.Worker
 				continue
 			}
 			for _, slot := range listSampledSlots(use) {
-				if sl := use.Service.GetSlot(slot); sl != nil && use.Service.Rollout.IsPaused() && !use.Service.Config.IsCurrent(sl.Revision) {
+				if sl := use.Service.GetSlot(slot); sl != nil && !sc.mayStartSlot(use.Service, sl) {
 					continue
 				}
 				instance := c.GetInstance(store.MakeInstanceKey(volume.Id, use.Binding.GetInstanceNumber(slot)))
@@ -230,6 +230,12 @@ func (sc objectPlacement) findPendingUser(v *store.VolumeObject, w *store.Worker
 		}
 	}
 	return nil
+}
+
+// mayStartSlot reports whether sl, a slot of s, can get a task of the current revision without a further command.
+func (sc objectPlacement) mayStartSlot(s *store.Service, sl *store.Slot) bool {
+	hasEnded := sl.Phase == store.PhaseFinished && !s.IsScheduled() && !sc.store.IsBelowLevel6()
+	return !hasEnded && (!s.Rollout.IsPaused() || s.Config.IsCurrent(sl.Revision))
 }
 
 // listSampledSlots returns the slots of use that are most likely to lack their instance: the first, the last, and unplaced ones.
@@ -292,7 +298,7 @@ func (sc objectPlacement) restrictByConflicts(affinity *Affinity, r *store.Parse
 func (sc objectPlacement) addOtherBlocker(affinity *Affinity, r *store.ParsedRevision, t *store.Task, conflict store.Conflict) {
 	affinity.IsRestricted, affinity.Blocker, affinity.isOtherSlot = true, t, true
 	switch s := sc.store.FindService(t.Template.ServiceID); {
-	case t.IsStopping() || s.Removed || !s.IsGlobal() && s.Replicas == 0:
+	case t.IsStopping() || s.Removed || sc.store.IsStopped(s):
 	case conflict == store.ConflictSibling && r != s.Config.ParsedRevision:
 		affinity.NeedsCurrentRevision = true
 	case !slices.Contains(affinity.Preempted, t) && len(affinity.Preempted) < maxPreemptedTasks:
@@ -329,6 +335,9 @@ func (sc objectPlacement) explainAffinity(s *store.Service, number uint32) strin
 	case a.instance != nil:
 		name := sc.store.Catalog.FormatInstanceName(a.instance.Key)
 		remedy := formatMoveCommand(name)
+		if !sc.store.IsBelowLevel6() {
+			remedy = sc.formatMoveRemedies(a.instance.Key, a.Worker)
+		}
 		if r != s.Config.ParsedRevision && a.Worker.IsSchedulable() {
 			// A move would choose by the current revision, and give up the data for nothing.
 			remedy = fmt.Sprintf("the slot still has revision %d, so first complete the update with another deploy, or roll it back", r.Number)
@@ -407,6 +416,8 @@ func (sc *Scheduler) ExplainInstance(instance *statepb.InstanceRecord) string {
 			"on another machine, that command starts with an empty copy", vs.WorkerName, move)
 	case w == nil:
 		return fmt.Sprintf("its store was last on worker %s, and no worker has it now; start an agent with that store, or else %s", vs.WorkerName, formatMoveCommand(name))
+	case instance.Message != "" && !store.IsCreating(instance) && !sc.store.IsBelowLevel6():
+		return fmt.Sprintf("%s; correct that on the worker to keep the data, or else %s --to WORKER' starts with an empty copy", instance.Message, move)
 	case instance.Message != "":
 		return fmt.Sprintf("%s; correct that on the worker, or else %s --to WORKER' tries another", instance.Message, move)
 	case w.StoreStatus == nil:
@@ -436,6 +447,10 @@ func (sc *Scheduler) DescribeSeparation(first, second *statepb.InstanceRecord) s
 	if secondName == getStore(first).WorkerName {
 		secondName = "an earlier " + secondName
 	}
-	return fmt.Sprintf("volumes %s and %s are mounted together, but are on the workers %s and %s; mount them separately, or give up one with 'quorate volume move %s --without-data --to %s'",
-		c.FormatInstanceName(first.Key), c.FormatInstanceName(second.Key), getStore(first).WorkerName, secondName, c.FormatInstanceName(second.Key), target)
+	var reunion string
+	if !sc.store.IsBelowLevel6() {
+		reunion = sc.formatReunion(first, second)
+	}
+	return fmt.Sprintf("volumes %s and %s are mounted together, but are on the workers %s and %s; %smount them separately, or give up one with 'quorate volume move %s --without-data --to %s'",
+		c.FormatInstanceName(first.Key), c.FormatInstanceName(second.Key), getStore(first).WorkerName, secondName, reunion, c.FormatInstanceName(second.Key), target)
 }

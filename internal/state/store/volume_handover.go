@@ -52,13 +52,18 @@ func (st *Store) listSharedMounts(first, end uint64) iter.Seq[*Task] {
 	}
 }
 
+// IsStopped reports whether s has 0 replicas, so that its tasks are being stopped. The active run of a scheduled job keeps its replicas.
+func (st *Store) IsStopped(s *Service) bool {
+	return !s.IsGlobal() && s.Replicas == 0 && (s.GetSlotTarget() == 0 || s.IsBetweenRuns() || st.IsBelowLevel6())
+}
+
 // HasLeftVolumeObject reports whether a task in slot of the service with serviceID may no longer write the instance with key: the
 // service is removed, has 0 replicas, or is outside the writer set. That set does not apply if the task's mount isExempt, or if the
 // current spec states "sharing: all" for that instance, because stating a key restarts nothing.
 func (st *Store) HasLeftVolumeObject(serviceID, key uint64, slot uint32, isExempt bool) bool {
 	s, v := st.FindService(serviceID), st.Catalog.GetVolume(GetVolumeID(key))
 	switch {
-	case v == nil || s == nil || s.Removed || !s.IsGlobal() && s.Replicas == 0:
+	case v == nil || s == nil || s.Removed || st.IsStopped(s):
 		return true
 	case isExempt || v.HasWriter(serviceID):
 		return false

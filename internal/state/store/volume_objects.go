@@ -60,6 +60,10 @@ func (c *volumeCatalog) countUser(t *Task, delta int) {
 }
 
 func (st objectModel) noteSlotWrite(s *Service, _ uint32, previous, next slotSummary) {
+	// A global task may wait for the placement of a slot that has finished instead.
+	if next.isFinished && !previous.isFinished && len(s.Config.Bindings) > 0 && !st.IsBelowLevel6() {
+		st.Block.HasAffinityChange = true
+	}
 	// The slot's earlier revision may have joined instances to a group that waits for a store.
 	if len(s.Config.Retained) > 0 && previous.exists && (!next.exists || next.revision != previous.revision) && st.Volumes.hasWaiters(NoWorker) {
 		st.Block.HasAffinityChange = true

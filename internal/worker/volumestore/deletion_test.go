@@ -1,6 +1,7 @@
 package volumestore
 
 import (
+	"errors"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -33,4 +34,14 @@ func TestDeletionKeepsAPluginVolumeWhoseSourceIsInUse(t *testing.T) {
 		require.Equal(t, test.isKept, f.engine.names["data"], test)
 		require.Empty(t, f.listCopyIDs())
 	}
+}
+
+func TestDeletionAfterAFailedCreationKeepsAForeignVolume(t *testing.T) {
+	f := newFixture(t)
+	f.engine.createError = errors.New("the plugin does not respond")
+	require.Error(t, f.createCopy(1, pluginVolume))
+	// The plugin returns, and has had a volume of that name all along.
+	f.engine.names["data"], f.engine.foreignNames = true, map[string]bool{"data": true}
+	require.NoError(t, f.deleteCopy(1))
+	require.True(t, f.engine.names["data"])
 }

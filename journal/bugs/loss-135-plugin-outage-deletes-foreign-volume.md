@@ -1,0 +1,14 @@
+# LOSS-135: a deploy during the outage of a plugin deleted an existing volume
+
+**Found by** an independent tester of the operator's tools (a model).
+
+**How it showed.** A plugin had a volume that was made outside the engine, and was down when a service with that volume's name was deployed. The replica was placed again, the plugin returned, and the agent removed the volume.
+
+**Cause.** The engine denies a volume whose plugin fails, so the agent recorded its intent to create one. The deletion of that copy then removed whatever had the name.
+
+**Fix.** The worker removes only a volume with a worker's label ([LOSS-116](loss-116-removal-deletes-adopted-volume.md)). From feature level 6, a creation that is placed again deletes
+[no volume of a plugin](loss-130-copy-removal-deletes-plugin-data.md) at all.
+
+**What remains.** If the plugin returns before the replica is placed again, the agent takes the volume for its own interrupted creation, and the task uses its data. Nothing in the engine tells the two apart.
+
+**Test.** `TestDeletionAfterAFailedCreationKeepsAForeignVolume`.
