@@ -222,6 +222,10 @@ func (t *loggedTask) addChunk(chunk *api.LogChunk, hasTimestamps bool) {
 		t.enqueueLine("", errLogGap)
 	}
 	for _, text := range lines {
+		if text == tasklog.GapLine {
+			t.enqueueLine("", errLogGap)
+			continue
+		}
 		if hasTimestamps {
 			prefix, rest, _ := strings.Cut(text, " ")
 			if timestamp, err := time.Parse(time.RFC3339Nano, prefix); err == nil {

@@ -47,3 +47,11 @@ func TestMergedLinesAreInTimeOrderWhereverChunksEnd(t *testing.T) {
 		require.Equal(t, expected, actual, "seed %d", seed)
 	}
 }
+
+func TestGapLineOfAWorkerIsAnErrorInItsPlace(t *testing.T) {
+	task := &loggedTask{info: &api.TaskInfo{}, lines: tasklog.NewLineReader()}
+	task.addChunk(&api.LogChunk{Data: []byte("a\n" + tasklog.GapLine + "\nb\n"), AtEnd: true}, false)
+	lines := dequeueOldestLines([]*loggedTask{task})
+	require.Len(t, lines, 3)
+	require.ErrorIs(t, lines[1].Err, errLogGap)
+}

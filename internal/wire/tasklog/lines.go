@@ -6,6 +6,9 @@ import (
 	"github.com/quorate/quorate/api"
 )
 
+// GapLine is the line that a worker writes to a log in place of output that it has lost. It has no timestamp. A client of release 0.5.0 prints it.
+const GapLine = "[quorate: some output is missing here]"
+
 // LineReader turns the chunks of one task's output into lines, and says which offset to request next.
 type LineReader struct {
 	offset int64

@@ -54,18 +54,20 @@ type fakeEngine struct {
 	// routes maps a pattern of http.ServeMux to its handler, which returns the status and the body.
 	routes map[string]func(*http.Request) (int, any)
 	// beforeRequest may block a request, or abort it with a panic. It runs without the mutex.
-	beforeRequest  func(*http.Request)
-	containers     map[string]*fakeContainer
-	createdCount   int
-	volumes        map[string]volume.Volume
-	images         map[string]image.InspectResponse
-	imageArchive   []byte
-	info           system.Info
-	exitEvents     map[string][]events.Message
-	logLines       []logLine
-	execOutput     string
-	execInspection container.ExecInspectResponse
-	statuses       map[uint64]driver.Status
+	beforeRequest func(*http.Request)
+	containers    map[string]*fakeContainer
+	createdCount  int
+	volumes       map[string]volume.Volume
+	images        map[string]image.InspectResponse
+	imageArchive  []byte
+	info          system.Info
+	exitEvents    map[string][]events.Message
+	logLines      []logLine
+	// logFailureCount is the number of requests for logs that fail.
+	logFailureCount int
+	execOutput      string
+	execInspection  container.ExecInspectResponse
+	statuses        map[uint64]driver.Status
 }
 
 // logLine is a line of the output of every container.
@@ -128,6 +130,11 @@ func (e *fakeEngine) createHandler() http.Handler {
 	mux.HandleFunc("GET /containers/{id}/logs", func(response http.ResponseWriter, request *http.Request) {
 		sinceSeconds, _ := strconv.ParseFloat(request.FormValue("since"), 64)
 		e.configure(func() {
+			if e.logFailureCount > 0 {
+				e.logFailureCount--
+				http.Error(response, "failed to create the log driver: connection refused", http.StatusInternalServerError)
+				return
+			}
 			for _, line := range e.logLines {
 				if float64(line.timestamp.Unix()) >= sinceSeconds {
 					writeFrame(response, line.isStderr, line.timestamp.UTC().Format("2006-01-02T15:04:05.000000000Z ")+line.text)

@@ -54,6 +54,8 @@ const (
 	// maxExecErrorBytes is how much of it is searched for the reason why its command did not start.
 	maxExecErrorBytes = 1 << 10
 
+	// outputRetryPeriod is how long the removal of a container waits for an engine that cannot read its output.
+	outputRetryPeriod = 2 * time.Minute
 	// maxMessageBytes is the length at which the engine splits a line of output.
 	maxMessageBytes = 16 << 10
 	// maxOpenLineBytes bounds the parts of a line that wait in memory for its end.

@@ -20,6 +20,7 @@ import (
 	"golang.org/x/sync/singleflight"
 
 	"github.com/quorate/quorate/internal/wire/tasklog"
+	"github.com/quorate/quorate/internal/worker/driver"
 	"github.com/quorate/quorate/internal/worker/driver/logstore"
 )
 
@@ -43,8 +44,10 @@ type streamPosition struct {
 type outputCursor struct {
 	copies singleflight.Group
 	mutex  sync.Mutex
-	// hasCopied is false until the log file has been started afresh.
+	// hasCopied is false until the log file has been cut back to record.LogOffset.
 	hasCopied bool
+	// hasGap is set if output may be missing before the next message.
+	hasGap bool
 	// positions holds those of stdout and stderr.
 	positions [2]streamPosition
 	// lastStream is the position of the last copied message, or nil. The engine returns messages in the order in which
@@ -114,13 +117,64 @@ func (d *Driver) copyOutput(ctx context.Context, t *task) error {
 	err := d.appendMessages(ctx, t, options, hasExited)
 	if err == nil && cursor.skippedCount > 0 {
 		// The engine has discarded the last copied message, so all that it has are newer.
-		cursor.skippedCount = 0
+		cursor.skippedCount, cursor.hasGap = 0, true
 		err = d.appendMessages(ctx, t, options, hasExited)
 	}
 	if err == nil {
 		cursor.copiedAt, cursor.setback = startedAt, setback
 	}
 	return err
+}
+
+// claimLog returns the size of the task's log, which is then not displaced by those of removed tasks.
+func (d *Driver) claimLog(identity driver.Identity) int64 {
+	info, err := os.Stat(d.logs.Claim(identity))
+	if err != nil {
+		return 0
+	}
+	return info.Size()
+}
+
+func (d *Driver) openLog(t *task) (*os.File, error) {
+	return os.OpenFile(d.logs.Claim(t.getIdentity()), os.O_RDWR|os.O_CREATE|os.O_APPEND, 0o600)
+}
+
+// saveOutput copies the output of a container before its removal. An error asks for another attempt. The engine needs the task's log
+// server to read the output of a stopped container, so its errors count until deadline.
+func (d *Driver) saveOutput(ctx context.Context, t *task, deadline time.Time) error {
+	err := d.copyOutput(ctx, t)
+	if err == nil || client.IsErrConnectionFailed(err) || errdefs.IsInternal(err) && time.Now().Before(deadline) {
+		return err
+	}
+	// The log driver "none" has no output to lose.
+	if d.ctx.Err() == nil && !errdefs.IsNotImplemented(err) {
+		d.config.Logger.Error("cannot save the output of a task", "task", t.ID, "error", errors.Join(err, d.appendGap(t)))
+	}
+	return nil
+}
+
+// appendGap tells readers that the end of the log is missing.
+func (d *Driver) appendGap(t *task) error {
+	t.output.mutex.Lock()
+	defer t.output.mutex.Unlock()
+	file, err := d.openLog(t)
+	if err != nil {
+		return err
+	}
+	output := bufio.NewWriter(file)
+	t.output.writeGap(output)
+	return errors.Join(output.Flush(), file.Close())
+}
+
+// writeGap ends the open lines, and writes tasklog.GapLine.
+func (c *outputCursor) writeGap(output *bufio.Writer) {
+	c.flushLine(&c.positions[0], output)
+	c.flushLine(&c.positions[1], output)
+	if c.unterminatedStream != nil {
+		_ = output.WriteByte('\n')
+	}
+	_, _ = output.WriteString(tasklog.GapLine + "\n")
+	c.hasGap, c.unterminatedStream = false, nil
 }
 
 func (d *Driver) appendMessages(ctx context.Context, t *task, options client.ContainerLogsOptions, hasExited bool) error {
@@ -137,15 +191,16 @@ func (d *Driver) appendMessages(ctx context.Context, t *task, options client.Con
 		return err
 	}
 	defer messages.Close()
-	flags := os.O_RDWR | os.O_CREATE | os.O_APPEND
-	if !cursor.hasCopied {
-		flags |= os.O_TRUNC
-	}
-	file, err := os.OpenFile(d.logs.Claim(t.getIdentity()), flags, 0o600)
+	file, err := d.openLog(t)
 	if err != nil {
 		return err
 	}
 	defer file.Close()
+	if !cursor.hasCopied {
+		if err := file.Truncate(min(d.claimLog(t.getIdentity()), t.LogOffset)); err != nil {
+			return err
+		}
+	}
 	output := bufio.NewWriter(file)
 	stdout, stderr := cursor.newStreamWriter(0, output), cursor.newStreamWriter(1, output)
 	if t.HasTerminal {
@@ -160,7 +215,7 @@ func (d *Driver) appendMessages(ctx context.Context, t *task, options client.Con
 	}
 	writeErr := output.Flush()
 	if cursor.hasCopied = writeErr == nil; !cursor.hasCopied {
-		cursor.positions, cursor.lastStream, cursor.unterminatedStream = [2]streamPosition{}, nil, nil
+		cursor.positions, cursor.lastStream, cursor.unterminatedStream, cursor.hasGap = [2]streamPosition{}, nil, nil, false
 	}
 	return errors.Join(err, writeErr, logstore.TrimTimestamped(file))
 }
@@ -168,12 +223,16 @@ func (d *Driver) appendMessages(ctx context.Context, t *task, options client.Con
 // timestampBytes is the length of a message's timestamp with its space.
 const timestampBytes = logstore.TimestampBytes
 
-// nextMessagePattern finds the end of a long line's last part, which has no newline on engine 20.10.
-var nextMessagePattern = regexp.MustCompile(`(?:^|\r)\d{4}-\d\d-\d\dT\d\d:\d\d:\d\d\.\d{9}Z `)
+var (
+	timestampPattern = regexp.MustCompile(`\d{4}-\d\d-\d\dT\d\d:\d\d:\d\d\.\d{9}Z `)
+	// nextMessagePattern finds the end of a long line's last part, which has no newline on engine 20.10.
+	nextMessagePattern = regexp.MustCompile(`(?:^|\r)` + timestampPattern.String())
+)
 
 // copyLines splits the output of a container with a terminal, which has no frames, into messages.
 func copyLines(write writerFunc, messages io.Reader) error {
-	const maxLength = timestampBytes + maxMessageBytes
+	// The log driver json-file replaces each byte of invalid UTF-8 with three, so a part can be longer than fullLength.
+	const fullLength, maxLength = timestampBytes + maxMessageBytes, timestampBytes + 3*maxMessageBytes
 	reader := bufio.NewReaderSize(messages, 4*maxLength)
 	for continuesLine := false; ; {
 		data, err := reader.Peek(maxLength + timestampBytes)
@@ -184,6 +243,11 @@ func copyLines(write writerFunc, messages io.Reader) error {
 			return nil
 		}
 		length := min(cmp.Or(bytes.IndexByte(data, '\n')+1, len(data)), maxLength)
+		if length > fullLength {
+			if match := timestampPattern.FindIndex(data[fullLength:]); match != nil {
+				length = min(length, fullLength+match[0])
+			}
+		}
 		if continuesLine {
 			// The match is shifted by one timestamp, and ends with another.
 			if match := nextMessagePattern.FindIndex(data[timestampBytes:]); match != nil {
@@ -191,7 +255,7 @@ func copyLines(write writerFunc, messages io.Reader) error {
 			}
 		}
 		write(data[:length])
-		continuesLine = length == maxLength && data[length-1] != '\n'
+		continuesLine = length >= fullLength && data[length-1] != '\n'
 		_, _ = reader.Discard(length)
 	}
 }
@@ -211,6 +275,9 @@ func (c *outputCursor) newStreamWriter(stream int, output *bufio.Writer) writerF
 				c.skippedCount--
 			}
 			return
+		case c.hasGap:
+			c.writeGap(output)
+			*position = streamPosition{timestamp: timestamp}
 		case !timestamp.Equal(position.timestamp):
 			c.flushLine(position, output)
 			*position = streamPosition{timestamp: timestamp}
@@ -222,7 +289,7 @@ func (c *outputCursor) newStreamWriter(stream int, output *bufio.Writer) writerF
 			message = text
 		}
 		position.openLine = append(position.openLine, message...)
-		position.isOpen = len(text) == maxMessageBytes && !bytes.HasSuffix(text, []byte{'\n'})
+		position.isOpen = len(text) >= maxMessageBytes && !bytes.HasSuffix(text, []byte{'\n'})
 		if !position.isOpen || len(position.openLine) >= maxOpenLineBytes {
 			c.flushLine(position, output)
 		}

@@ -8,6 +8,8 @@ import (
 
 	"github.com/samber/lo"
 	"github.com/stretchr/testify/require"
+
+	"github.com/quorate/quorate/internal/wire/tasklog"
 )
 
 func TestEachLineIsCopiedOnceAcrossAStepOfTheClock(t *testing.T) {
@@ -21,7 +23,7 @@ func TestEachLineIsCopiedOnceAcrossAStepOfTheClock(t *testing.T) {
 		require.NoError(t, e.copyOutput(t.Context(), running))
 		data, _ := lo.Must2(e.logs.Read("web", 1, 0, 1000))
 		for line := range strings.Lines(string(data)) {
-			copied += strings.TrimSpace(line[timestampBytes:])
+			copied += strings.TrimSpace(lo.Ternary(line == tasklog.GapLine+"\n", "?", line[timestampBytes:]))
 		}
 		return copied
 	}
@@ -33,7 +35,8 @@ func TestEachLineIsCopiedOnceAcrossAStepOfTheClock(t *testing.T) {
 	require.Equal(t, "abc", copyLine(-time.Hour, "c"))
 	// The engine discards old lines.
 	e.configure(func() { e.logLines = nil })
-	require.Equal(t, "abcd", copyLine(0, "d"))
+	require.Equal(t, "abc?d", copyLine(0, "d"))
+	require.Equal(t, "abc?de", copyLine(0, "e"))
 }
 
 func TestLongLineStaysWholeIfTheOtherStreamWritesMeanwhile(t *testing.T) {
@@ -69,4 +72,57 @@ func TestLongLineStaysWholeIfTheOtherStreamWritesMeanwhile(t *testing.T) {
 			require.True(t, slices.Equal(test.expectedLines, lines), "the lines are %.20q", lines)
 		})
 	}
+}
+
+// readLogText returns the log of task 1 without its timestamps.
+func (e *fakeEngine) readLogText() string {
+	data, _ := lo.Must2(e.ReadLog("web", 1, 0, 1000))
+	return timestampPattern.ReplaceAllString(string(data), "")
+}
+
+func TestRestartOfTheAgentKeepsTheLogOfEarlierRuns(t *testing.T) {
+	e, request := newFakeEngine(t), createTask(1)
+	first := e.launchTask(request)
+	e.configure(func() {
+		e.logLines = []logLine{{time.Now(), "first\n", false}}
+		e.exitContainer(first, 1)
+	})
+	e.waitForExit(1)
+	e.Remove(1)
+	request.IsRestart = true
+	e.launchTask(request)
+	e.configure(func() { e.logLines = []logLine{{time.Now(), "second\n", false}} })
+	require.Equal(t, "first\nsecond\n", e.readLogText())
+	e.restartAgent()
+	require.Equal(t, "first\nsecond\n", e.readLogText())
+}
+
+func TestRemovalWaitsForOutputThatTheEngineCannotRead(t *testing.T) {
+	e := newFakeEngine(t)
+	c := e.launchTask(createTask(1))
+	e.Driver.mutex.Lock()
+	exited := e.tasks[1]
+	e.Driver.mutex.Unlock()
+	e.configure(func() {
+		e.logLines, e.logFailureCount = []logLine{{time.Now(), "last\n", false}}, 2
+		e.exitContainer(c, 1)
+	})
+	e.waitForExit(1)
+	require.NoError(t, e.saveOutput(t.Context(), exited, time.Time{}))
+	data, _ := lo.Must2(e.logs.Read("web", 1, 0, 1000))
+	require.Equal(t, tasklog.GapLine+"\n", string(data), "the log after the deadline")
+	e.Remove(1)
+	<-exited.removed
+	require.Equal(t, "last\n", e.readLogText())
+}
+
+func TestPartsOfATerminalMayHaveReplacementCharacters(t *testing.T) {
+	const timestamp = "2026-01-02T03:04:05.000000000Z "
+	expected := []string{
+		timestamp + strings.Repeat("x", maxMessageBytes-1) + "\uFFFD", timestamp + strings.Repeat("\uFFFD", maxMessageBytes),
+		timestamp + strings.Repeat("x", maxMessageBytes), timestamp + "end\r", timestamp + "short\r\n",
+	}
+	var messages []string
+	require.NoError(t, copyLines(func(message []byte) { messages = append(messages, string(message)) }, strings.NewReader(strings.Join(expected, ""))))
+	require.True(t, slices.Equal(expected, messages), "the messages are %.40q", messages)
 }

@@ -85,8 +85,11 @@ func (d *Driver) prepareContainer(ctx context.Context, request driver.Task, engi
 	}
 	defer release()
 	created.BootID, created.EngineInstance = d.bootID, engineInstance
+	if request.IsRestart {
+		created.LogOffset = d.claimLog(created.getIdentity())
+	}
 	t := d.newTask(created)
-	t.imageID, t.output.hasCopied = image.id, request.IsRestart
+	t.imageID = image.id
 	t.writableSources, t.deviceVolumes = driver.ListWritableSources(request.Spec), listDeviceVolumes(request.Spec)
 	err = d.createContainer(t, request, image)
 	d.mutex.Lock()

@@ -51,6 +51,8 @@ type record struct {
 	GPUMask uint64 `json:"gpu_mask,omitempty"`
 	// WasHealthy is that of driver.Task.
 	WasHealthy bool `json:"was_healthy,omitempty"`
+	// LogOffset is the size of the task's log at the creation of the container, if the task has run before.
+	LogOffset int64 `json:"log_offset,omitempty"`
 	// HasInitGate is set if the gate remains as the container's init.
 	HasInitGate bool `json:"has_init_gate,omitempty"`
 	// BootID and EngineInstance are those with which the container was started or, in saveRecord's copy, last seen

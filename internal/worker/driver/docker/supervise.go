@@ -192,6 +192,7 @@ func (d *Driver) removeTask(t *task) {
 			case <-d.ctx.Done():
 			}
 		}
+		outputDeadline := time.Now().Add(outputRetryPeriod)
 		d.retryRequest(d.ctx, t, "remove", func(ctx context.Context) error {
 			release, err := acquireRequestSlot(ctx, d.removals)
 			if err != nil {
@@ -199,10 +200,8 @@ func (d *Driver) removeTask(t *task) {
 			}
 			defer release()
 			if hasOutput {
-				if err := d.copyOutput(ctx, t); client.IsErrConnectionFailed(err) {
+				if err := d.saveOutput(ctx, t, outputDeadline); err != nil {
 					return err
-				} else if err != nil && ctx.Err() == nil {
-					d.config.Logger.Error("cannot save the output of a task", "task", t.ID, "error", err)
 				}
 			}
 			return d.removeContainer(ctx, t, hasOutput)

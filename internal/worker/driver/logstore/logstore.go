@@ -5,14 +5,12 @@
 package logstore
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"io"
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 	"sync"
 
 	"github.com/quorate/quorate/certificate"
@@ -47,7 +45,7 @@ func openStore(s *Store, tasks []driver.Identity) (*Store, error) {
 	}
 	for _, file := range files {
 		if path := filepath.Join(s.directory, file.Name()); !isInUse[path] {
-			err = errors.Join(err, s.retirePath(path))
+			err = errors.Join(err, s.addRetiredLog(path), s.enforceLimits())
 		}
 	}
 	return s, err
@@ -72,51 +70,6 @@ func (s *Store) Claim(task driver.Identity) string {
 
 func (s *Store) forgetPath(path string) {
 	s.retired = slices.DeleteFunc(s.retired, func(log retiredLog) bool { return log.path == path })
-}
-
-// retiredLog is the log of a task that has been removed.
-type retiredLog struct {
-	path string
-	// serviceKey is the same for all logs of one service.
-	serviceKey string
-	size       int64
-}
-
-// Retire keeps the log of a removed task. Above maxRetiredBytes, it removes the oldest log of the service that has the
-// most bytes, so that one service in a crash loop does not displace the logs of the others.
-func (s *Store) Retire(task driver.Identity) error {
-	return s.retirePath(s.GetPath(task.Service, task.ID))
-}
-
-func (s *Store) retirePath(path string) error {
-	file, err := os.Open(path)
-	if errors.Is(err, os.ErrNotExist) {
-		return nil
-	} else if err != nil {
-		return err
-	}
-	defer file.Close()
-	oldestOffset, size, err := s.findRetainedRange(file)
-	if err != nil {
-		return err
-	}
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	_, serviceKey, _ := strings.Cut(filepath.Base(path), "-")
-	s.retired = append(s.retired, retiredLog{path, serviceKey, max(size-oldestOffset, maxRetiredBytes/MaxRetiredLogs)})
-	for {
-		totalBytes, serviceBytes := int64(0), map[string]int64{}
-		for _, log := range s.retired {
-			totalBytes += log.size
-			serviceBytes[log.serviceKey] += log.size
-		}
-		if totalBytes <= maxRetiredBytes {
-			return err
-		}
-		oldest := slices.MaxFunc(s.retired, func(a, b retiredLog) int { return cmp.Compare(serviceBytes[a.serviceKey], serviceBytes[b.serviceKey]) })
-		err = errors.Join(err, os.RemoveAll(oldest.path))
-		s.forgetPath(oldest.path)
-	}
 }
 
 // Read is driver.Driver's ReadLog. A task without a log has no output.
@@ -156,7 +109,7 @@ func (s *Store) Read(service string, taskID uint64, offset int64, maxBytes int) 
 
 // findRetainedRange returns the offset of the oldest byte of file that has not been trimmed, and its size.
 func (s *Store) findRetainedRange(file *os.File) (oldestOffset, size int64, err error) {
-	if size, err = file.Seek(0, io.SeekEnd); err != nil || !s.isTimestamped || size <= MaxLogBytes {
+	if size, err = file.Seek(0, io.SeekEnd); err != nil || !s.isTimestamped {
 		return logfile.GetOldestOffset(size), size, err
 	}
 	oldestOffset, err = findFirstByte(file, size)

@@ -339,7 +339,8 @@ func TestLogOfAReusedTaskIDIsNoLongerRetired(t *testing.T) {
 	f.startTask(1, createScriptSpec("echo restored; exec sleep 1000"))
 	f.waitForLine(1)
 	for index := range uint64(maxRetiredLogs) {
-		runAndRemove(2 + index)
+		require.NoError(t, os.WriteFile(f.getLogPath("web", 2+index), nil, 0o600))
+		require.NoError(t, f.logs.Retire(driver.Identity{Service: "web", ID: 2 + index}))
 	}
 	if output := f.readLog(1); output != "restored\n" {
 		t.Errorf("the log of the running task is %q, expected %q", output, "restored\n")
