@@ -131,6 +131,9 @@ func (w *world) executeOrders(m *machine, p pace) {
 }
 
 func (w *world) startTask(m *machine, assigned *workerpb.AssignedTask) {
+	if !w.pullImage(m, assigned.Service, assigned.Id) {
+		return
+	}
 	if assigned.Held {
 		m.statuses[assigned.Id] = &statepb.TaskStatusUpdate{TaskId: assigned.Id, Prepared: true}
 		return

@@ -1,6 +1,10 @@
 package oracle
 
-import "github.com/quorate/quorate/api"
+import (
+	"maps"
+
+	"github.com/quorate/quorate/api"
+)
 
 // controlStepFunctions are the steps that only the mode WithControls has.
 var controlStepFunctions = map[string]func(*world) outcome{
@@ -42,9 +46,18 @@ func (w *world) restoreService() outcome {
 	}
 	restore := tombstone.MakeRestore()
 	w.dropContradictedIntents(&deployment{specs: []*api.ServiceSpec{restore.GetDeployService().Spec}})
+	var removedID uint64
+	for key, spec := range w.revisions {
+		if spec.Name == tombstone.Name {
+			removedID = max(removedID, key.serviceID)
+		}
+	}
 	result := w.submitCommand(restore)
 	if isApplied(result) {
 		w.recordServiceCommand([]string{tombstone.Name}, true)
+		if !w.cluster.state.IsBelowLevel6() {
+			w.ledger.inheritWriterPairs(removedID, w.findService(tombstone.Name).Id)
+		}
 	}
 	return classifyResult(result)
 }
@@ -69,4 +82,13 @@ func (w *world) runJob() outcome {
 		return outcomeSkipped
 	}
 	return classifyResult(w.submitCommand(&api.Operation{Kind: &api.Operation_RunJob{RunJob: &api.RunJob{Name: job.Spec.Name}}}))
+}
+
+// inheritWriterPairs lets the service with restoredID write beside those that the one with removedID was deployed with.
+func (l *ledger) inheritWriterPairs(removedID, restoredID uint64) {
+	for pair := range maps.Clone(l.writerPairs) {
+		if pair.firstID == removedID {
+			l.writerPairs[writerPair{pair.target, restoredID, pair.secondID}], l.writerPairs[writerPair{pair.target, pair.secondID, restoredID}] = true, true
+		}
+	}
 }

@@ -2,6 +2,7 @@ package oracle
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -21,12 +22,18 @@ const (
 	AtLevel4
 	// WithControls is AtLevel5 with restarts of tasks, pauses, restores of removed services and runs of jobs.
 	WithControls
+	// AtLevel6 is AtLevel5 for even seeds and WithControls for odd ones, in a cluster that was created at level 6.
+	AtLevel6
+	// WithMoves runs moves with data at level 6, and judges the tasks that they stop.
+	WithMoves
+	// WithMovesAtLevel5 judges level 5 in the same way.
+	WithMovesAtLevel5
 )
 
 // profile holds the choices that apply to a whole history. A narrow profile makes its few objects interact often.
 type profile struct {
 	level                                                    uint32
-	raisesLevel, reservesCPU                                 bool
+	raisesLevel, reservesCPU, judgesMoves                    bool
 	workerCount                                              int
 	serviceNames, targets                                    []string
 	keyProbability, constraintProbability, globalProbability float64
@@ -87,6 +94,7 @@ func buildStepFunctions() map[string]func(*world) outcome {
 		functions[edit.name] = func(w *world) outcome { return w.deployEdit(edit.apply) }
 	}
 	maps.Copy(functions, controlStepFunctions)
+	maps.Copy(functions, moveStepFunctions)
 	return functions
 }
 
@@ -131,7 +139,10 @@ func GenerateHistory(seed uint64, mode Mode) History {
 	if seed%movingInterval == 0 {
 		names = slices.Concat(names, slices.Repeat([]string{"volume move with data"}, 1+len(names)/4))
 	}
-	if mode == WithControls {
+	if h.profile.judgesMoves {
+		names = moveStepNames
+	}
+	if mode == WithControls || mode == AtLevel6 && seed%2 == 1 {
 		for _, index := range random.Perm(len(controlStepGroups))[:1+random.IntN(len(controlStepGroups))] {
 			names = slices.Concat(names, controlStepGroups[index])
 		}
@@ -171,10 +182,11 @@ func generateProfile(random *rand.Rand, mode Mode) profile {
 		globalProbability: chooseValue(random, 0, 0.15, 0.5),
 		pace:              pace{action: chooseValue(random, 0.5, 0.8, 1), stop: chooseValue(random, 0.05, 0.5, 1)},
 	}
-	if mode == AtLevel5 || mode == WithControls {
-		p.level = 5
-	}
+	p.level = cmp.Or(map[Mode]uint32{AtLevel5: 5, WithControls: 5, WithMovesAtLevel5: 5, AtLevel6: 6, WithMoves: 6}[mode], p.level)
 	targets := append([]string{namedTarget, pathTarget, sharedTarget}, allTargets...)
+	if p.judgesMoves = mode == WithMoves || mode == WithMovesAtLevel5; p.judgesMoves {
+		p.reservesCPU, p.globalProbability, targets = true, 0, []string{namedTarget, slotTarget, imageTarget}
+	}
 	for range chooseValue(random, 1, 1, 2, 2, 3, 4) {
 		if target := chooseValue(random, targets...); !slices.Contains(p.targets, target) {
 			p.targets = append(p.targets, target)

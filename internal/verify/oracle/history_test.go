@@ -95,11 +95,12 @@ func checkHistories(t *testing.T, mode Mode, count uint64) {
 	t.Logf("%d histories:\n%v", count, statistics)
 	reportFindings(t, mode, findings)
 	for _, name := range slices.Sorted(maps.Keys(stepFunctions)) {
-		if isControl := controlStepFunctions[name] != nil; isControl != (mode == WithControls) {
+		isControl := controlStepFunctions[name] != nil
+		if mode == WithMoves && !slices.Contains(moveStepNames, name) || mode != WithMoves && (moveStepFunctions[name] != nil || isControl != (mode == WithControls)) {
 			continue
 		}
 		appliedCount := uint64(statistics.steps[name][outcomeApplied] + statistics.steps[name][outcomeAppliedAfterRemedy])
-		if count >= minHistoryCount && appliedCount < count/historiesPerAppliedStep && name != map[Mode]string{AtLevel5: "raise", WithRaise: "replace store"}[mode] {
+		if count >= minHistoryCount && appliedCount < count/historiesPerAppliedStep && name != map[Mode]string{AtLevel5: "raise", AtLevel6: "raise", WithRaise: "replace store"}[mode] {
 			t.Errorf("step %q was applied %d times in %d histories", name, appliedCount, count)
 		}
 	}
@@ -111,6 +112,17 @@ func TestHistoriesWithARaiseKeepTheirData(t *testing.T) { checkHistories(t, With
 
 func TestHistoriesWithControlsKeepTheirData(t *testing.T) {
 	checkHistories(t, WithControls, (*historyCount+2)/3)
+}
+
+func TestHistoriesAtLevel6KeepTheirData(t *testing.T) { checkHistories(t, AtLevel6, *historyCount) }
+
+func TestMovesLeaveNoReplicaDown(t *testing.T) { checkHistories(t, WithMoves, (*historyCount+2)/3) }
+
+func TestMovesOfLevel5LeaveReplicasDownAndInterruptJobs(t *testing.T) {
+	findings, _ := runHistories(WithMovesAtLevel5, 500)
+	for _, expected := range []string{"cannot pull the image of its successor", "does not run again", "before its drain timeout"} {
+		require.True(t, slices.ContainsFunc(findings, func(f finding) bool { return strings.Contains(f.violation.Description, expected) }), expected)
+	}
 }
 
 func TestHistoryHasOneTranscript(t *testing.T) {

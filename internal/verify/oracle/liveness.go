@@ -19,7 +19,7 @@ func (w *world) checkLiveness() {
 	w.logStep("! all faults end")
 	w.isRepaired = true
 	for _, m := range w.machines {
-		m.isOff, m.isUnreachable, m.failsCreations = false, false, false
+		m.isOff, m.isUnreachable, m.failsCreations, m.failsPulls = false, false, false, false
 	}
 	w.resumeOrchestration()
 	w.finishRestore(0)
@@ -28,6 +28,7 @@ func (w *world) checkLiveness() {
 			w.submitWorkerRemoval(worker.Spec.Name, false)
 		}
 	}
+	w.checkStoppedReplicas()
 	var messages []string
 	for range maxRemedies {
 		w.waitUntilQuiet(maxQuietRounds)

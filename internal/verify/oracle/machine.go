@@ -44,7 +44,9 @@ type machine struct {
 	workerName string
 	workerKey  []byte
 
-	isOff, isUnreachable, failsCreations bool
+	isOff, isUnreachable, failsCreations, failsPulls bool
+	// pulledServices has the services whose image the engine has.
+	pulledServices map[string]bool
 
 	copies map[uint64]*storedCopy
 	// engineVolumes holds the engine's own volumes by name, and the host paths.
@@ -69,6 +71,7 @@ func newMachine(storeID int) *machine {
 	m := &machine{
 		storeID: storeID, storeKey: deriveKey("store " + strconv.Itoa(storeID)), copies: map[uint64]*storedCopy{},
 		engineVolumes: map[string]*directory{}, statuses: map[uint64]*statepb.TaskStatusUpdate{}, outcomes: map[uint64]orderOutcome{},
+		pulledServices: map[string]bool{},
 	}
 	m.createEngineVolume(hostPath)
 	m.createEngineVolume(externalName)

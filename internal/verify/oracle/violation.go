@@ -23,6 +23,10 @@ const (
 	AmbiguousCommand Kind = "ambiguous command applied"
 	// StuckSlot is a slot that does not run after all faults have ended and the operator has followed its message.
 	StuckSlot Kind = "stuck slot"
+	// ReplicaDownAfterMove is a replica that a move has stopped, and that cannot start again or needs a command for that.
+	ReplicaDownAfterMove Kind = "replica down after a move"
+	// JobInterruptedByMove is a running job that a move has stopped before its drain timeout.
+	JobInterruptedByMove Kind = "job interrupted by a move"
 	// RejectionChangedState is a rejected command with a visible effect.
 	RejectionChangedState Kind = "rejection changed the state"
 	// RaiseRestartedTask is a task that the raise of the feature level has stopped.

@@ -38,6 +38,7 @@ type world struct {
 	identities      []*identity
 	sharedDirectory *directory
 	ledger          *ledger
+	moves           moveTracker
 
 	// services is sorted by name, and revisions has every spec that a service has had.
 	services  []*api.ServiceInfo
@@ -201,6 +202,9 @@ func (w *world) registerTasks() {
 				reportViolation(BrokenContract, "the slot or the spec hash of %v has changed, so its agent stops it", t)
 			}
 		}
+	}
+	if w.profile.judgesMoves {
+		w.recordMoveStops()
 	}
 }
 
