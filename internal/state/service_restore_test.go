@@ -166,15 +166,24 @@ func TestRestoreOfARemovalAtLevel5NamesARemovedVolume(t *testing.T) {
 }
 
 func TestRestoreAndRollbackAreNotAmbiguous(t *testing.T) {
-	c := newStoreCluster(t, 2)
-	// The mounts have no source, like those of an image's VOLUME.
-	c.applyOperations(joinStack("shop", buildMountingDeploy("queue", 1, &api.Mount{})), joinStack("shop", buildMountingDeploy("sessions", 1, &api.Mount{})))
-	c.settleCopies()
-	c.applyOperations(joinStack("shop", buildMountingDeploy("queue", 1)))
-	c.settleCopies()
-	c.applyOperations(buildRollbackTo("queue", 1))
-	c.applyOperations(buildRemoveService("queue"))
-	c.applyOperations(c.buildRestore("queue"))
+	// Both images have the same VOLUME path.
+	buildMember := func(name string) *api.Operation {
+		return joinStack("shop", buildMountingDeploy(name, 1, &api.Mount{Source: api.FormatImageVolumeName(name, "/mnt/0")}))
+	}
+	for _, isRollback := range []bool{false, true} {
+		t.Run(fmt.Sprint("isRollback=", isRollback), func(t *testing.T) {
+			c := newStoreCluster(t, 2)
+			c.applyOperations(buildMember("queue"), buildMember("sessions"))
+			c.settleCopies()
+			if isRollback {
+				c.applyOperations(joinStack("shop", buildMountingDeploy("queue", 1)))
+				c.applyOperations(buildRollbackTo("queue", 1))
+			} else {
+				c.applyOperations(buildRemoveService("queue"))
+				c.applyOperations(c.buildRestore("queue"))
+			}
+		})
+	}
 }
 
 func TestRestoredWriterRejoinsOnlyItsOwnWriterSet(t *testing.T) {

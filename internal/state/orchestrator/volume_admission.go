@@ -396,7 +396,7 @@ func (a *volumeAdmission) registerVolume(changed changedService, b *store.Bindin
 	}
 	if next.Users = append(next.Users, &statepb.VolumeUser{ServiceId: s.ID, Slot: b.GetUserSlot(slot)}); len(next.Users) > 1 {
 		a.markTouched(v.Id)
-	} else if b.IsWriter && !(changed.isRestore && v.HasWriter(s.ID)) {
+	} else if b.IsWriter && (!changed.isRestore || !v.HasWriter(s.ID)) {
 		next.WriterServiceIds = []uint64{s.ID}
 	}
 	a.store.WriteVolume(next)

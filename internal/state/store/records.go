@@ -19,7 +19,7 @@ func (st *Store) MakeFleetRecord() *statepb.FleetRecord {
 		RecoveryStartClockMs: st.Recovery.StartClockMs, RecoveryEndClockMs: st.Recovery.EndClockMs, RecoveryGraceMs: st.Recovery.GraceMs,
 		StatusWaitHeight: st.Recovery.StatusWait.Height, StatusDeadlineClockMs: st.Recovery.StatusWait.DeadlineClockMs,
 		StatusReporterMask: st.Recovery.StatusWait.ReporterMask,
-		HasWideIndexes: st.Trees.isWide, SubnetOffset: st.subnetOffset, Network: st.Network, PeerScan: st.PeerScan, RouteScanCursor: st.routeScanCursor,
+		HasWideIndexes:     st.Trees.isWide, SubnetOffset: st.subnetOffset, Network: st.Network, PeerScan: st.PeerScan, RouteScanCursor: st.routeScanCursor,
 		VolumeLocationCount: uint64(st.Volumes.locations.Len()), VolumeClaimCount: uint64(st.CountClaims()),
 		WaiterScanCursor: st.Volumes.Scan.Cursor, IsWaiterScanRequested: st.Volumes.Scan.IsRequested,
 		Volumes: st.Catalog.makeFleetRecord(), Preemption: st.Priorities.Record, Pause: st.Pause, RestoredAtMs: st.Jobs.RestoredAtMs,
