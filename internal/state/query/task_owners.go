@@ -8,22 +8,22 @@ import (
 )
 
 // FindTaskOwner returns the query whose proof has the task that taskName refers to on its network: that of the task's
-// service or, if the worker's subset of the service lacks the task, that of its host name.
+// service or, if the worker's subset of the service lacks the task, that of its host name. For a virtual address, it is that of the service.
 func (q *Reader) FindTaskOwner(taskName directory.Query) (owner directory.Query, found bool) {
 	var t *store.Task
-	if reference, isValid := directory.ParseTaskName(taskName.Name); isValid && reference.ID != 0 {
+	switch reference, isValid := directory.ParseTaskName(taskName.Name); {
+	case !isValid:
+	case reference.ServiceNumber != 0:
+		return q.findServiceOwner(taskName, reference.ServiceNumber-1)
+	case reference.ID != 0:
 		t = q.store.FindTask(reference.ID)
-	} else if isValid {
+	default:
 		t = q.store.FindTaskByAddress(reference.Address)
 	}
 	if t == nil || t.Address == 0 {
 		return owner, false
 	}
-	owner = taskName
-	owner.Name = stable.ToLower(t.Template.ServiceName)
-	if _, isGuestScope := directory.ParseScope(owner.Scope); isGuestScope {
-		owner.Name = directory.FormatGuestName(owner.Name)
-	}
+	owner = selectServiceName(taskName, t.Template.ServiceName)
 	value, found := owner.FindEndpoint(q.store.Trees.Directory, t.ID)
 	var endpoint workerpb.DirectoryEndpoint
 	if !found && endpoint.UnmarshalVT(value) == nil && endpoint.Hostname != "" {
@@ -31,4 +31,25 @@ func (q *Reader) FindTaskOwner(taskName directory.Query) (owner directory.Query,
 		_, found = owner.FindEndpoint(q.store.Trees.Directory, t.ID)
 	}
 	return owner, found
+}
+
+func (q *Reader) findServiceOwner(addressName directory.Query, serviceIndex uint32) (owner directory.Query, found bool) {
+	s := q.store.Services.Get(serviceIndex)
+	if s == nil {
+		return owner, false
+	}
+	owner = selectServiceName(addressName, s.GetName())
+	for leaf := range owner.FindContent(q.store.Trees.Directory).ListLeaves() {
+		found = found || directory.DecodeServiceID(leaf.Key) == s.ID
+	}
+	return owner, found
+}
+
+// selectServiceName returns query with the name that service has in its scope.
+func selectServiceName(query directory.Query, service string) directory.Query {
+	query.Name = stable.ToLower(service)
+	if _, isGuestScope := directory.ParseScope(query.Scope); isGuestScope {
+		query.Name = directory.FormatGuestName(query.Name)
+	}
+	return query
 }

@@ -6,16 +6,35 @@ import (
 )
 
 // The directory has no key for a task's default name or its address. If a worker queries either as a name of a large
-// network, the manager adds the proof of the task's owner: a name that has the task among its endpoints.
+// network, the manager adds the proof of the task's owner: a name that has the task among its endpoints. The owner of a virtual address
+// is the name of its service.
 
-// TaskReference identifies a task by one of its fields. The other is 0.
+// TaskReference identifies a task, or the service of a virtual address, by one of its fields. The others are 0.
 type TaskReference struct {
 	ID      uint64
 	Address uint32
+	// ServiceNumber is the service's index plus 1.
+	ServiceNumber uint32
 }
 
-// ParseTaskName accepts task-ID, and the name of an address under in-addr.arpa.
+const serviceAddressPrefix = "/service/"
+
+// NewServiceReference takes a service's ID or one of its virtual addresses, whose low bits are its index.
+func NewServiceReference(idOrAddress uint64) TaskReference {
+	return TaskReference{ServiceNumber: uint32(idOrAddress%serviceRangeSize) + 1}
+}
+
+// FormatServiceAddressName returns the name by which a worker asks for the owner of a virtual address.
+func FormatServiceAddressName(address uint32) string {
+	return serviceAddressPrefix + strconv.FormatUint(uint64(NewServiceReference(uint64(address)).ServiceNumber), 10)
+}
+
+// ParseTaskName accepts task-ID, the name of an address under in-addr.arpa, and a result of FormatServiceAddressName.
 func ParseTaskName(name string) (_ TaskReference, isValid bool) {
+	if digits, found := strings.CutPrefix(name, serviceAddressPrefix); found {
+		number, isCanonical := parseDecimal(digits, 32)
+		return TaskReference{ServiceNumber: uint32(number)}, isCanonical && number != 0 && number <= serviceRangeSize
+	}
 	if digits, found := strings.CutPrefix(name, "task-"); found {
 		id, isCanonical := parseDecimal(digits, 64)
 		return TaskReference{ID: id}, isCanonical && id != 0

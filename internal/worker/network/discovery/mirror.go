@@ -101,12 +101,15 @@ func (m *Mirror) Subscribe(selections []directory.Selection, mark guard.Position
 const (
 	maxRequestQueries = 2048
 	maxRequestBytes   = 64 << 10
+	// reservedAbsentBytes is the part of a full request for the names that do not exist, such as those of other domains.
+	reservedAbsentBytes = maxRequestBytes / 4
 )
 
-// CreateRequest returns the request for all changes, with its queries in random order. Beyond the limits it holds a
+// CreateRequest returns the request for all changes, with its queries in random order, and those of nonexistent names last. Beyond the limits it holds a
 // random part of the largest tenants' queries: a fixed rotation could send the same part to the faulty manager each time.
 func (m *Mirror) CreateRequest() *workerpb.DirectoryRequest {
-	queries, byteCount := make([]workerpb.DirectoryQuery, min(len(m.subscriptions), maxRequestQueries)), 0
+	queries := make([]workerpb.DirectoryQuery, min(len(m.subscriptions), maxRequestQueries))
+	var absentQueries []*workerpb.DirectoryQuery
 	request := &workerpb.DirectoryRequest{AcceptsTaskOwners: true, Queries: make([]*workerpb.DirectoryQuery, 0, len(queries))}
 	for index, selection := range OrderFairly(lo.Keys(m.subscriptions), mutable.Shuffle)[:len(queries)] {
 		held, query := m.subscriptions[selection], &queries[index]
@@ -120,13 +123,29 @@ func (m *Mirror) CreateRequest() *workerpb.DirectoryRequest {
 			// A manager does not respond to a digest that is current.
 			query.Digest = nil
 		}
-		byteCount += query.SizeVT()
-		if byteCount > maxRequestBytes {
-			break
+		if held.root != nil && held.content == nil && selection.IsNetwork() && selection.Name != "" && selection.Name != directory.InternalName {
+			absentQueries = append(absentQueries, query)
+		} else {
+			request.Queries = append(request.Queries, query)
 		}
-		request.Queries = append(request.Queries, query)
 	}
+	_, reservedBytes := limitQueries(absentQueries, reservedAbsentBytes)
+	otherQueries, byteCount := limitQueries(request.Queries, maxRequestBytes-reservedBytes)
+	absentQueries, _ = limitQueries(absentQueries, maxRequestBytes-byteCount)
+	request.Queries = append(otherQueries, absentQueries...)
 	return request
+}
+
+// limitQueries returns the longest prefix of queries that has at most maxBytes, and its size.
+func limitQueries(queries []*workerpb.DirectoryQuery, maxBytes int) (_ []*workerpb.DirectoryQuery, byteCount int) {
+	for index, query := range queries {
+		size := query.SizeVT()
+		if byteCount+size > maxBytes {
+			return queries[:index], byteCount
+		}
+		byteCount += size
+	}
+	return queries, byteCount
 }
 
 // AcceptUpdate replaces each copy for which update proves a newer one under a commit certificate of managers. It stops at

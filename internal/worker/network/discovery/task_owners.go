@@ -24,12 +24,17 @@ func NewTaskNames(selections []directory.Selection) TaskNames {
 	return names
 }
 
-// ListOwnedNames returns those whose task is an endpoint in services, the content of owner.
+// ListOwnedNames returns those whose task or service is in services, the content of owner.
 func (n TaskNames) ListOwnedNames(owner directory.Selection, services *directory.Node) (owned []directory.Selection) {
 	if owner.Name == "" || n[owner.Scope] == nil {
 		return nil
 	}
 	for service := range services.ListLeaves() {
+		if serviceID := directory.DecodeServiceID(service.Key); serviceID != directory.HostsID {
+			if name, found := n[owner.Scope][directory.NewServiceReference(serviceID)]; found {
+				owned = append(owned, name)
+			}
+		}
 		for leaf := range service.Nested.ListLeaves() {
 			var endpoint workerpb.DirectoryEndpoint
 			if endpoint.UnmarshalVT(leaf.Value) != nil || endpoint.Address == 0 {

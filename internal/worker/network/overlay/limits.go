@@ -75,6 +75,10 @@ const (
 	firstEphemeralPort = 32768
 	// maxRequestedNames bounds the names that a worker follows on large networks.
 	maxRequestedNames = 1024
+	// reservedRequestCount of them are available to pending and nonexistent names, however many existing ones there are.
+	reservedRequestCount = 256
+	// unusedTaskNameTimeout ends the request for a task or a virtual address that its network lacks.
+	unusedTaskNameTimeout = time.Minute
 	// spareRequestCount is the number of further names that tasks can request between two polls.
 	spareRequestCount = 256
 	// maxAddressRequests bounds the requests for unknown destinations that one check adds.

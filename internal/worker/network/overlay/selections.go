@@ -79,7 +79,7 @@ func (r *Router) ListSelections() []directory.Selection {
 	used, unused := lo.FilterReject(replaceTaskRequests(requests, view), func(name directory.Selection, _ int) bool {
 		// A request for a guest can precede the copy of its network that shows guests.
 		network, _ := directory.ParseScope(name.Scope)
-		return isUsed[network]
+		return isUsed[network] && !isUnusedTaskName(requests, view, name)
 	})
 	selected, expired := selectRequests(used, view)
 	for _, name := range append(unused, expired...) {
@@ -108,8 +108,9 @@ func listScopeSelections(view discovery.View, scope string) []directory.Selectio
 	return []directory.Selection{network}
 }
 
-// selectRequests takes requests, newest first, and returns those to subscribe to and those to remove. Large networks
-// share the subscriptions evenly. The requests of small networks are kept while there is room, in case they become large.
+// selectRequests takes requests, the most recently used first, and returns those to subscribe to and those to remove. Large networks
+// share the subscriptions evenly. At the limit, a new name replaces one that has not been used for long, and pending and nonexistent
+// names together replace at most reservedRequestCount existing ones. The requests of small networks are kept while there is room, in case they become large.
 func selectRequests(requests []directory.Selection, view discovery.View) (selected, expired []directory.Selection) {
 	var existing, others, dormant []directory.Selection
 	for _, name := range requests {
@@ -125,8 +126,16 @@ func selectRequests(requests []directory.Selection, view discovery.View) (select
 			dormant = append(dormant, name)
 		}
 	}
-	ordered := discovery.OrderFairly(append(existing, others...), nil)
-	selectedCount := min(len(ordered), maxRequestedNames)
-	dormantCount := min(len(dormant), resolver.MaxRequests-spareRequestCount-selectedCount)
-	return ordered[:selectedCount], slices.Concat(expired, ordered[selectedCount:], dormant[dormantCount:])
+	otherCount := min(len(others), max(reservedRequestCount, maxRequestedNames-len(existing)))
+	existingCount := min(len(existing), maxRequestedNames-otherCount)
+	dormantCount := min(len(dormant), resolver.MaxRequests-spareRequestCount-existingCount-otherCount)
+	existing, others = orderRequests(existing), orderRequests(others)
+	return slices.Concat(existing[:existingCount], others[:otherCount]),
+		slices.Concat(expired, existing[existingCount:], others[otherCount:], dormant[dormantCount:])
+}
+
+// orderRequests keeps the most recently used requests first, because the fair order of guests' names ignores their use.
+func orderRequests(requests []directory.Selection) []directory.Selection {
+	recentCount := min(len(requests), reservedRequestCount/2)
+	return slices.Concat(requests[:recentCount], discovery.OrderFairly(requests[recentCount:], nil))
 }

@@ -2,8 +2,10 @@ package overlay
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 
+	"github.com/samber/lo"
 	"github.com/stretchr/testify/require"
 
 	"github.com/quorate/quorate/internal/wire/directory"
@@ -35,4 +37,32 @@ func TestRequestsOfOtherNetworksLeaveRoomForANewName(t *testing.T) {
 	require.Len(t, selected, maxRequestedNames)
 	require.Contains(t, expired, removed)
 	require.Equal(t, resolver.MaxRequests-spareRequestCount, len(requests)-len(expired))
+}
+
+func TestNewNameReplacesTheLeastRecentlyUsedOne(t *testing.T) {
+	for _, scope := range []string{"apps", directory.GetGuestScope("public")} {
+		view := discovery.View{}
+		requests := addNetwork(view, scope, maxRequestedNames+1)
+		// This name is the last in the fair order of guests.
+		fresh, content := directory.Selection{Scope: scope, Name: "name999"}, view[requests[0]]
+		requests = append([]directory.Selection{fresh}, lo.Without(requests, fresh)...)
+		delete(view, fresh)
+		for range 2 {
+			selected, expired := selectRequests(requests, view)
+			require.Contains(t, selected, fresh)
+			require.Len(t, selected, maxRequestedNames)
+			require.True(t, scope != "apps" || slices.Equal(expired, requests[maxRequestedNames:]))
+			view[fresh] = content
+		}
+	}
+}
+
+func TestNonexistentNamesReplaceFewExistingOnes(t *testing.T) {
+	view := discovery.View{}
+	existing := addNetwork(view, "apps", maxRequestedNames-reservedRequestCount)
+	external := lo.Times(maxRequestedNames, func(index int) directory.Selection {
+		return directory.Selection{Scope: "apps", Name: fmt.Sprint(index, ".example.com")}
+	})
+	selected, _ := selectRequests(append(external, existing...), view)
+	require.Subset(t, selected, existing)
 }

@@ -2,6 +2,7 @@ package overlay
 
 import (
 	"context"
+	"encoding/binary"
 	"net/netip"
 	"slices"
 
@@ -13,7 +14,8 @@ import (
 )
 
 // On a large network, a worker knows only the tasks of the names that it follows. A query for another task's name, or a
-// packet to its address, becomes a request, to which a manager responds with the task's owner (directory.ParseTaskName).
+// packet to its address, becomes a request, to which a manager responds with the task's owner (directory.ParseTaskName). So does
+// a packet to an unknown virtual address.
 
 // requestUnknownDestinations requests the addresses to which the router has dropped packets of tasks on large networks.
 // It reports whether any request is new.
@@ -25,10 +27,15 @@ func (d *dataPath) requestUnknownDestinations(ctx context.Context) bool {
 	// After a failure, the next check repairs the table.
 	listing, _ := d.table.ListMap(ctx, "unknown_destinations")
 	var names []directory.Selection
+	serviceRanges := listServiceRanges(d.planner.balancers.addressRanges)
 	for pair := range slices.Chunk(addressPattern.FindAllString(listing, -1), 2) {
 		destination, _ := netip.ParseAddr(pair[len(pair)-1])
+		name := resolver.FormatPointerName(destination)
+		if slices.ContainsFunc(serviceRanges, func(prefix netip.Prefix) bool { return prefix.Contains(destination) }) {
+			name = directory.FormatServiceAddressName(binary.BigEndian.Uint32(destination.AsSlice()))
+		}
 		for _, network := range networks[pair[0]] {
-			names = append(names, directory.Selection{Scope: network, Name: resolver.FormatPointerName(destination)})
+			names = append(names, directory.Selection{Scope: network, Name: name})
 		}
 	}
 	requests, addedCount := d.site.getResolver(), 0
@@ -71,4 +78,11 @@ func replaceTaskRequests(requests resolver.Directory, view discovery.View) []dir
 		return requests.ListRequests()
 	}
 	return all
+}
+
+// isUnusedTaskName reports whether name has no owner in view, and has not been used lately. A concentrator passes each poll with such a
+// name on to its manager.
+func isUnusedTaskName(requests resolver.Directory, view discovery.View, name directory.Selection) bool {
+	_, isTaskName := directory.ParseTaskName(name.Name)
+	return isTaskName && view[name] == nil && requests.IsRequestOlderThan(name, unusedTaskNameTimeout)
 }

@@ -287,9 +287,9 @@ func (l *lookup) readName(scope, name string) (record Name) {
 	isFetched := l.directory.readRecord(GetNetworkKey(scope), &network)
 	isKnown := l.directory.readRecord(GetNameKey(scope, name), &record)
 	switch {
-	case len(record.Services)+len(record.Hosts) > 0:
+	case len(record.Services)+len(record.Hosts) > 0 || isKnown && network.IsLarge:
 		// The client may keep the address, so the agent must follow the name if the network becomes large.
-		_, _ = l.directory.AddRequest(selection)
+		l.directory.renewRequest(selection)
 	// The names of a network are deleted after it has been dropped or has become large, which can happen between the reads.
 	case !isFetched || !isKnown && !l.directory.readRecord(GetNetworkKey(scope), &laterNetwork):
 		l.pending = append(l.pending, directory.Selection{Scope: scope})

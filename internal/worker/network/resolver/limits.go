@@ -25,6 +25,8 @@ const (
 	maxClientQueries = 256
 	// MaxRequests bounds the files of requested names, also while no agent removes any.
 	MaxRequests = 2048
+	// requestRenewalInterval is the precision of the time of a request's last use.
+	requestRenewalInterval = time.Second
 	// shardCount is the number of files for each class of records. A change or a lookup reads one of them.
 	shardCount = 1024
 )

@@ -14,7 +14,8 @@ import (
 	"github.com/quorate/quorate/internal/wire/directory"
 )
 
-// A request is an empty file for a name that a task has resolved, or has asked for on a large network.
+// A request is an empty file for a name that a task has resolved, or has asked for on a large network. Its modification time is that of
+// its creation until the agent has fetched the name, and then that of the last query.
 
 func (d Directory) getRequestsPath() string { return filepath.Join(string(d), "requests") }
 
@@ -22,7 +23,7 @@ func (d Directory) getRequestPath(name directory.Selection) string {
 	return filepath.Join(d.getRequestsPath(), url.PathEscape(name.Scope+" "+name.Name))
 }
 
-// AddRequest asks the agent to follow name, and returns when that was first done.
+// AddRequest asks the agent to follow name, and returns the modification time of the request.
 func (d Directory) AddRequest(name directory.Selection) (time.Time, error) {
 	if info, err := os.Stat(d.getRequestPath(name)); err == nil {
 		return info.ModTime(), nil
@@ -36,13 +37,26 @@ func (d Directory) AddRequest(name directory.Selection) (time.Time, error) {
 	)
 }
 
+// renewRequest records a query for a name that the agent has fetched. After a failure, the agent may drop the name earlier.
+func (d Directory) renewRequest(name directory.Selection) {
+	if usedAt, err := d.AddRequest(name); err == nil && time.Since(usedAt) >= requestRenewalInterval {
+		_ = os.Chtimes(d.getRequestPath(name), time.Time{}, time.Now())
+	}
+}
+
+// IsRequestOlderThan reports whether name has a request whose modification time is more than age ago.
+func (d Directory) IsRequestOlderThan(name directory.Selection, age time.Duration) bool {
+	info, err := os.Stat(d.getRequestPath(name))
+	return err == nil && time.Since(info.ModTime()) > age
+}
+
 // HasRequest reports whether name has been requested.
 func (d Directory) HasRequest(name directory.Selection) bool {
 	_, err := os.Stat(d.getRequestPath(name))
 	return err == nil
 }
 
-// ListRequests returns the requested names, newest first.
+// ListRequests returns the requested names, the most recently used first.
 func (d Directory) ListRequests() []directory.Selection {
 	// The directory does not exist before the first request.
 	entries, _ := os.ReadDir(d.getRequestsPath())
