@@ -71,7 +71,7 @@ func (c secretController) listRegistryCredentials(serviceName string) []*statepb
 func (s *State) GetSecretForWorker(workerIndex uint32, name string, version uint64, managerIndex int) (*api.SecretPayload, []byte, error) {
 	stored, _ := s.secrets.Get(name)
 	index := findVersionIndex(stored, version)
-	if index < 0 || !s.Fleet().WorkerUsesSecret(workerIndex, name, version) {
+	if index < 0 || !s.Fleet().WorkerUsesSecret(workerIndex, name, version, stored.Versions[index].Digest) {
 		return nil, nil, stable.Errorf("no task of the worker uses version %d of secret %.64q", version, name)
 	}
 	sealedShares := findShares(stored.Versions[index], s.managers.Hash()).GetSealedShares()

@@ -93,8 +93,9 @@ func (d *Dispatcher) openSharesOfNewTasks(worker *workerStream, committed *state
 			continue
 		}
 		visited[used] = true
+		digest := committed.State.GetSecretVersionDigest(used.name, used.version)
 		if slices.ContainsFunc(possibleStates, func(possible *state.State) bool {
-			return !worker.isMemberOf(possible) || !possible.Fleet().WorkerUsesSecret(worker.index, used.name, used.version)
+			return !worker.isMemberOf(possible) || !possible.Fleet().WorkerUsesSecret(worker.index, used.name, used.version, digest)
 		}) {
 			continue
 		}

@@ -122,7 +122,7 @@ func TestNewRegistryCredentialsReplaceNoTask(t *testing.T) {
 	changes = slices.Concat(changes, s.runUntilSettled())
 	s.require(len(changes) == 0 && s.getService("web").UpdatedTasks == 1, "the changes are %v, and the service is %v", changes, s.getService("web"))
 	addedID := s.scaleService("web", 2).TaskChanges[0].TaskID
-	s.require(newReader(s.fleet).WorkerUsesSecret(store.GetWorkerIndex(addedID), "login", 2), "a new task gets the old credentials")
+	s.require(newReader(s.fleet).WorkerUsesSecret(store.GetWorkerIndex(addedID), "login", 2, nil), "a new task gets the old credentials")
 }
 
 // The holds use up each block's budget before the three pending replicas are placed.

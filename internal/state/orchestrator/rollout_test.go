@@ -227,7 +227,7 @@ func TestNewSecretVersionRollsItsConsumers(t *testing.T) {
 	s.runUntilSettled()
 
 	s.requireChanges(s.runBlock(func(o *Orchestrator) { o.RollSecret(s.nextCommandID(), "key", 2, []byte{2}) }).TaskChanges, 1, 1, byCommand)
-	s.require(newReader(s.fleet).WorkerUsesSecret(0, "key", 2) && !newReader(s.fleet).WorkerUsesSecret(0, "key", 1) && newReader(s.fleet).WorkerUsesSecret(1, "key", 1), "wrong versions in use")
+	s.require(newReader(s.fleet).WorkerUsesSecret(0, "key", 2, []byte{2}) && !newReader(s.fleet).WorkerUsesSecret(0, "key", 1, []byte{1}) && newReader(s.fleet).WorkerUsesSecret(1, "key", 1, []byte{1}), "wrong versions in use")
 	s.runStep(0)
 	s.require(s.fleet.store.IsSecretVersionUsed("key", 1), "the rollback target lost its secret")
 	s.runUntilSettled()

@@ -40,3 +40,15 @@ func TestProofOfATaskOwnerHasTheTask(t *testing.T) {
 	require.True(t, owners["web"] && owners["new-range"])
 	require.Greater(t, len(owners), directory.MaxSelectedEndpoints, "the tasks outside the subset need their host names")
 }
+
+func TestOwnerOfAVirtualAddressIsItsService(t *testing.T) {
+	s := newContainerSimulation(t, 1)
+	s.deployService(makeNetworkedSpec("other", "v1", 1, 8080))
+	s.deployService(makeNetworkedSpec("web", "v1", 1, 8081))
+	address := directory.GetServiceAddress(s.fleet.store.Network.GetAddressRange(), s.fleet.store.LookUpService("web").ID)
+	for scope, expected := range map[string]bool{"backend": true, "frontend": false} {
+		owner, found := newReader(s.fleet).FindTaskOwner(directory.Query{Selection: directory.Selection{Scope: scope, Name: directory.FormatServiceAddressName(address)}})
+		require.Equal(t, expected, found, scope)
+		require.Equal(t, "web", owner.Name)
+	}
+}

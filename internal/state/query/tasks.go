@@ -1,6 +1,7 @@
 package query
 
 import (
+	"bytes"
 	"iter"
 	"slices"
 
@@ -42,12 +43,13 @@ func (q *Reader) IsJobTask(taskID uint64) bool {
 	return t != nil && q.store.IsJobTask(t)
 }
 
-// WorkerUsesSecret reports whether a task in the worker's assignment refers to this version of the secret.
-func (q *Reader) WorkerUsesSecret(index uint32, name string, version uint64) bool {
+// WorkerUsesSecret reports whether a task in the worker's assignment refers to this version of the secret. digest tells it from
+// the same version of a removed secret with that name.
+func (q *Reader) WorkerUsesSecret(index uint32, name string, version uint64, digest []byte) bool {
 	w := q.store.Workers.Get(index)
 	return w != nil && w.Tasks.ContainsFunc(func(t *store.Task) bool {
 		return !t.IsStopping() && slices.ContainsFunc(t.Template.Spec.ListSecretVersions(), func(secret *api.SecretReference) bool {
-			return secret.GetName() == name && secret.GetVersion() == version
+			return secret.GetName() == name && secret.GetVersion() == version && bytes.Equal(secret.GetDigest(), digest)
 		})
 	})
 }

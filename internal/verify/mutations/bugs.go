@@ -252,7 +252,7 @@ var verificationBugs = []plantedBug{
 	},
 	{
 		name: "a share is opened without a task", file: "internal/state/secrets.go",
-		original:    " || !s.Fleet().WorkerUsesSecret(workerIndex, name, version)",
+		original:    " || !s.Fleet().WorkerUsesSecret(workerIndex, name, version, stored.Versions[index].Digest)",
 		replacement: "",
 		test:        "internal/manager TestShareIsRefusedOnceTheTaskIsRemoved",
 	},

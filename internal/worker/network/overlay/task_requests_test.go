@@ -50,3 +50,22 @@ func TestPacketToAnUnknownTaskOfALargeNetworkSubscribesToItsOwner(t *testing.T) 
 	require.NoError(t, routers[0].update(t.Context(), false))
 	require.NoError(t, sendRequest(client, "tcp4", target, 0))
 }
+
+func TestPacketToAnUnknownVirtualAddressOfALargeNetworkSubscribesToItsService(t *testing.T) {
+	dockertest.RequireIsolation(t)
+	network, owner := directory.Selection{Scope: "red"}, directory.Selection{Scope: "red", Name: "service1"}
+	view := setService(nil, "red", 1, &workerpb.DirectoryEndpoint{Address: getTaskAddress(1, 9)})
+	addNetwork(view, "red", directory.MaxSelectedNames)
+	view[network].Seal(0)
+	router := openRouters(t, view)[0]
+	client := startTask(t, router, 1, getTaskAddress(0, 2), "red")
+	ctx, cancel := context.WithTimeout(t.Context(), updateTimeout)
+	defer cancel()
+	require.NoError(t, wait.Until(ctx, checkInterval, func() bool {
+		sendDatagram(t, client, directory.GetServiceAddress(testRange, 1), "")
+		require.NoError(t, router.update(ctx, true))
+		return len(router.site.getResolver().ListRequests()) > 0
+	}))
+	router.ApplyView(getWorkerKey(0), lo.Assign(view, discovery.View{owner: view[network].FindNested(owner.Name)}))
+	require.Contains(t, router.ListSelections(), owner)
+}
