@@ -132,7 +132,7 @@ func (m *Mirror) CreateRequest() *workerpb.DirectoryRequest {
 	_, reservedBytes := limitQueries(absentQueries, reservedAbsentBytes)
 	otherQueries, byteCount := limitQueries(request.Queries, maxRequestBytes-reservedBytes)
 	absentQueries, _ = limitQueries(absentQueries, maxRequestBytes-byteCount)
-	request.Queries = append(otherQueries, absentQueries...)
+	request.Queries = append(request.Queries[:len(otherQueries)], absentQueries...)
 	return request
 }
 

@@ -364,7 +364,7 @@ const reportEntryBytes = 4 + directory.SubnetSize/8
 func (r taskReport) getBitIndex(address netip.Addr) int {
 	for offset := 0; offset+reportEntryBytes <= len(r); offset += reportEntryBytes {
 		if [4]byte(r[offset:]) == getSubnet(address).Addr().As4() {
-			return 8*(offset+4) + int(getHostNumber(address))
+			return 8*(offset+4) + getHostNumber(address)
 		}
 	}
 	return -1

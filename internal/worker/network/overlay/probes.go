@@ -194,7 +194,7 @@ func (ps *peerSet) checkReachability() (api.ProblemScope, error) {
 			silentSampleCount++
 		case p.missedCount > isolationProbes:
 			silent = append(silent, p)
-		case !p.isOnThisMachine && !p.isUnreachable && !(p.isOnlySampled && p.reportedAt.IsZero()):
+		case !p.isOnThisMachine && !p.isUnreachable && (!p.isOnlySampled || !p.reportedAt.IsZero()):
 			hasReachablePeer = true
 		}
 	}
