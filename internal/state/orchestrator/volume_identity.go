@@ -67,12 +67,11 @@ func (a *volumeAdmission) checkLocation(s changedService, b *store.Binding) erro
 		// No rule places or delays the task because of this mount.
 		return nil
 	}
-	isKnown := a.before.Catalog.FindFirstVolume(b.Pattern) != nil
 	for other := range a.before.Catalog.ListPatternsAtLocation(b) {
 		if err := a.charge(mountCheckCost); err != nil {
 			return err
 		}
-		if other == b.Pattern || isKnown && a.isMountedByCommand(other) {
+		if other == b.Pattern {
 			continue
 		}
 		relation := "leads to the same directory or device"

@@ -139,7 +139,8 @@ func TestMountOfAKnownDeviceMustStateItsVolume(t *testing.T) {
 		"another directory": {existing: listMountingSpec("old", formatBind("first", "/srv/db")), deployed: listMountingSpec("new", formatBind("second", "/srv/db2"))},
 		"two names in one file, deployed again": {
 			existing: listMountingSpec("old", formatBind("first", "/srv/db"), formatBind("second", "/srv/db")), removed: old,
-			deployed: listMountingSpec("old", formatBind("first", "/srv/db"), formatBind("second", "/srv/db")),
+			deployed: listMountingSpec("old", formatBind("first", "/srv/db"), formatBind("second", "/srv/db")), message: `could mean volume "second"`, keepsData: true,
+			remedy: listMountingSpec("old", formatBind("first", "/srv/db")+`volume: "first"`, formatBind("second", "/srv/db")+`volume: "second"`),
 		},
 	})
 }

@@ -59,8 +59,8 @@ var volumeBugs = []plantedBug{
 	},
 	{
 		name: "volumes: another volume of the VOLUME path is not ambiguous", file: admissionFile,
-		original:    "if other != b.Pattern && !isMounted {",
-		replacement: "if false && !isMounted {",
+		original:    "if !a.isMountedByCommand(other) && other != b.Pattern {",
+		replacement: "if !a.isMountedByCommand(other) && false {",
 		test:        oracleTest,
 	},
 	{
@@ -89,8 +89,8 @@ var volumeBugs = []plantedBug{
 	},
 	{
 		name: "volumes: a writer does not wait for a removed service", file: handoverFile,
-		original:    "case v == nil || s == nil || s.Removed || !s.IsGlobal() && s.Replicas == 0:\n\t\treturn true",
-		replacement: "case v == nil || s == nil || s.Removed || !s.IsGlobal() && s.Replicas == 0:\n\t\treturn false",
+		original:    "case v == nil || s == nil || s.Removed || st.IsStopped(s):\n\t\treturn true",
+		replacement: "case v == nil || s == nil || s.Removed || st.IsStopped(s):\n\t\treturn false",
 		test:        oracleTest,
 	},
 	{

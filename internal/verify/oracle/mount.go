@@ -60,6 +60,7 @@ func buildMount(serviceName, target string) *api.Mount {
 	case externalTarget:
 		mount.External = true
 	}
+	applyIdentitySource(serviceName, mount)
 	return mount
 }
 
@@ -170,6 +171,7 @@ func formatSpec(spec *api.ServiceSpec) string {
 	addWord(spec.GetUpdate().GetParallelism() != 1, "parallelism=%d", spec.GetUpdate().GetParallelism())
 	for _, mount := range listMounts(spec) {
 		addWord(true, "[%s", mount.Source)
+		addWord(mount.External && mount.Target == adoptedTarget, "external")
 		addWord(mount.ReadOnly, "read-only")
 		addWord(mount.Volume != "", "volume=%s", mount.Volume)
 		addWord(mount.Instance != 0, "instance=%d", mount.Instance)

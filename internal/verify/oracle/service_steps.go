@@ -156,7 +156,8 @@ func (w *world) generateMounts(spec *api.ServiceSpec) {
 	for _, index := range w.random.Perm(len(targets))[:min(len(targets), chooseValue(w.random, 0, 1, 1, 1, 1, 2, 2, 3))] {
 		mount := buildMount(spec.Name, targets[index])
 		spec.Task.Container.Mounts = append(spec.Task.Container.Mounts, mount)
-		if mount.Target != imageTarget && w.drawEvent(0.2) {
+		mount.External = mount.External || mount.Target == adoptedTarget && w.drawEvent(0.5)
+		if mount.Target != imageTarget && mount.Target != innerTarget && w.drawEvent(0.2) {
 			setReadOnly(mount)
 		}
 		if w.drawEvent(0.3) {
@@ -189,13 +190,16 @@ func (w *world) generateKeys(spec *api.ServiceSpec, mount *api.Mount) {
 }
 
 // listMeantVolumes returns the existing volumes that the operator may mean at mount without stating them, because the cluster
-// promises to ask: those with the same literal source, and those of the stack with the same template or VOLUME path.
+// promises to ask: those with the same literal source or device, and those of the stack with the same template or VOLUME path.
 func (w *world) listMeantVolumes(spec *api.ServiceSpec, mount *api.Mount) (names []string) {
 	for _, volume := range w.cluster.listVolumes() {
 		definition := volume.Definition
 		name, isSameOrigin := definition.Name, definition.Origin == "" && definition.Source == mount.Source
 		if definition.Origin != "" && spec.Stack != "" && definition.Stack == spec.Stack {
 			isSameOrigin = definition.Origin == mount.Source || definition.Origin == mount.Target
+		}
+		if mount.Target == deviceTarget {
+			isSameOrigin = api.GetLabel(definition.Options, "device") == devicePath
 		}
 		if hasSlotSource(mount) {
 			name = definition.Pattern
@@ -246,6 +250,7 @@ func (w *world) submitDeployment(d *deployment) *api.Result {
 		if spec.Global {
 			spec.Replicas = nil
 		}
+		operations = append(operations, buildAdoptionGrants(spec)...)
 		operations = append(operations, &api.Operation{Kind: &api.Operation_DeployService{DeployService: &api.DeployService{Spec: spec}}})
 		names = append(names, spec.Name)
 	}
@@ -256,6 +261,7 @@ func (w *world) submitDeployment(d *deployment) *api.Result {
 	if isApplied(result) {
 		w.recordServiceCommand(names, true)
 		w.checkOmittedInstances(previous, names)
+		w.checkIdentities(previous, names)
 	}
 	return result
 }
