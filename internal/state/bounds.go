@@ -52,8 +52,9 @@ func (s *State) isScaleWithinBounds(operator *api.Operator, scale *api.ScaleServ
 		return true
 	}
 	fitsQuota := func(prefix string, quota usage) bool {
+		stopping := s.getStore().GetStoppingUsage(prefix)
 		for resource, amount := range s.getStore().GetUsage(prefix) {
-			if quota[resource] != 0 && amount+growth[resource] > max(quota[resource], 0) {
+			if quota[resource] != 0 && amount+stopping[resource]+growth[resource] > max(quota[resource], 0) {
 				return false
 			}
 		}
@@ -221,6 +222,7 @@ func checkQuotas(before, after *State, request *request) error {
 	replacesTasks := slices.ContainsFunc(operations, func(operation *api.Operation) bool {
 		return startsTasks(operation) && operation.GetScaleService() == nil
 	})
+	requested := measureRequestedReservations(before, after, operations)
 	findExcess := func(prefix string, quota *usage) (resource int, amount int64) {
 		previous, next := before.measureUsage(prefix, writesSecrets), after.measureUsage(prefix, writesSecrets)
 		if replacesTasks || next[store.ResourceReplicas] > previous[store.ResourceReplicas] {
@@ -248,7 +250,7 @@ func checkQuotas(before, after *State, request *request) error {
 		return rejection.New(code, "the cluster would have %d %s, and only an administrator may exceed %d",
 			amount, resourceNames[resource], unreservedQuota[resource])
 	}
-	return nil
+	return after.checkStoppingReservations(operator, &quota, requested)
 }
 
 // explainQuota returns the end of the rejection for an exceeded quota of resource.
@@ -260,8 +262,10 @@ func (s *State) explainQuota(resource int, quota int64) string {
 		return " until a worker has joined"
 	case resource == int(store.ResourceVolumes) || resource == int(store.ResourceCopies):
 		return "; remove unused ones with 'quorate volume rm'"
-	case !s.IsBelowLevel4() && (resource == int(store.ResourceCPUMillis) || resource == int(store.ResourceMemoryMiB)):
+	case s.IsBelowLevel4() || resource != int(store.ResourceCPUMillis) && resource != int(store.ResourceMemoryMiB):
+		return ""
+	case s.IsBelowLevel6():
 		return "; the second tasks of a start-first update count too"
 	}
-	return ""
+	return "; the second tasks of a start-first update, a restart or a rebalance count too, and --update-order stop-first avoids them"
 }

@@ -127,6 +127,7 @@ func (st *Store) WriteTask(previous, record *Task) (next *Task) {
 	if before.assigned+after.assigned > 0 {
 		st.countTemplateUse(s, subject.Template, after.assigned-before.assigned, after.Running-before.Running)
 	}
+	s.stoppingReservation.addTemplate(subject.Template, int64(after.Stopping-after.LostStopping-before.Stopping+before.LostStopping))
 	indexKey(&s.StoppingTasks, subject.ID, int(after.Stopping-before.Stopping))
 	added := countAssigned(next) - countAssigned(previous)
 	if added != 0 {

@@ -55,7 +55,11 @@ type specFootprint struct {
 type footprint struct {
 	specFootprint
 	replicas, stoppingTasks uint32
-	exists, isGlobal        bool
+	// rebalanceSurge is the number of slots that a rebalance may give a second task.
+	rebalanceSurge   uint32
+	exists, isGlobal bool
+	// stopping is the result of measureStoppingExcess.
+	stopping reservation
 }
 
 func measureSpecFootprint(c *ServiceConfig) specFootprint {
@@ -81,14 +85,30 @@ type usageSum struct {
 	globalCPUMillis, globalMemoryMiB, globalGPUs int64
 	// surge holds the reservations of second tasks, and workerSurge those that global services add on each worker.
 	surge, workerSurge reservation
+	// These count from feature level 6.
+	rebalanceSurge, stopping reservation
 }
 
 type reservation struct{ cpuMillis, memoryMiB, gpus int64 }
 
 func (r *reservation) addTasks(p *footprint, taskCount int64) {
-	r.cpuMillis += taskCount * int64(p.cpuMillis)
-	r.memoryMiB += taskCount * int64(p.memoryMiB)
-	r.gpus += taskCount * int64(p.gpus)
+	r.add(reservation{int64(p.cpuMillis), int64(p.memoryMiB), int64(p.gpus)}, taskCount)
+}
+
+func (r *reservation) add(other reservation, count int64) {
+	r.cpuMillis += count * other.cpuMillis
+	r.memoryMiB += count * other.memoryMiB
+	r.gpus += count * other.gpus
+}
+
+func (r *reservation) addTemplate(t *Template, taskCount int64) {
+	r.add(reservation{int64(t.Demand.CPUMillis), int64(t.Demand.MemoryMiB), int64(t.GPUCount)}, taskCount)
+}
+
+func (r reservation) addTo(usage *Usage) {
+	usage[ResourceCPUMillis] += r.cpuMillis
+	usage[ResourceMemoryMiB] += r.memoryMiB
+	usage[ResourceGPUs] += r.gpus
 }
 
 func (u *usageSum) add(p *footprint, sign int64) {
@@ -100,6 +120,8 @@ func (u *usageSum) add(p *footprint, sign int64) {
 	u.fixed[ResourceCPUMillis] += sign * int64(p.replicas) * int64(p.cpuMillis)
 	u.fixed[ResourceMemoryMiB] += sign * int64(p.replicas) * int64(p.memoryMiB)
 	u.fixed[ResourceGPUs] += sign * int64(p.replicas) * int64(p.gpus)
+	u.rebalanceSurge.addTasks(p, sign*int64(p.rebalanceSurge))
+	u.stopping.add(p.stopping, sign)
 	switch {
 	case !p.isGlobal:
 		u.surge.addTasks(p, sign*int64(min(p.maxSurge, p.replicas)))
@@ -139,6 +161,7 @@ func (st *Store) UpdateFootprint(s *Service, isDeleted bool) {
 		} else if next.replicas, next.isGlobal = max(s.Replicas, s.GetSlotTarget()), s.IsGlobal(); s.FallbackReplicas != nil {
 			next.replicas = max(s.Replicas, *s.FallbackReplicas)
 		}
+		next.rebalanceSurge, next.stopping = measureRebalanceSurge(s, s.Replicas), measureStoppingExcess(s, &next)
 	}
 	if next == s.footprint {
 		return
@@ -252,6 +275,9 @@ func (st *Store) GetUsage(prefix string) Usage {
 	usage[ResourceCPUMillis] += workerCount * sum.globalCPUMillis
 	usage[ResourceMemoryMiB] += workerCount * sum.globalMemoryMiB
 	usage[ResourceGPUs] += sum.surge.gpus + workerCount*(sum.globalGPUs+sum.workerSurge.gpus)
+	if !st.IsBelowLevel6() {
+		sum.rebalanceSurge.addTo(&usage)
+	}
 	return usage
 }
 
@@ -265,9 +291,10 @@ func (st *Store) MeasureGrowth(name string, replicas uint32) Usage {
 			added.maxSurge = max(s.Config.footprint.maxSurge, s.footprint.maxSurge)
 		}
 		sum.add(&added, 1)
-		sum.fixed[ResourceCPUMillis] += sum.surge.cpuMillis
-		sum.fixed[ResourceMemoryMiB] += sum.surge.memoryMiB
-		sum.fixed[ResourceGPUs] += sum.surge.gpus
+		if !st.IsBelowLevel6() {
+			sum.surge.addTasks(&added, int64(measureRebalanceSurge(s, replicas)))
+		}
+		sum.surge.addTo(&sum.fixed)
 	}
 	return sum.fixed
 }

@@ -1,0 +1,63 @@
+package store
+
+import "github.com/quorate/quorate/internal/state/spec"
+
+// A service reserves more than its replicas do while a replacement starts first, and while tasks are stopping. A command that
+// asks for second tasks raises the Usage. Stopping tasks are apart from it, because a command that stops tasks must always apply.
+
+// measureRebalanceSurge returns the number of second tasks that the rebalance of s may start if s has replicaCount replicas.
+func measureRebalanceSurge(s *Service, replicaCount uint32) uint32 {
+	if s.Scan.Cause == nil || s.IsGlobal() || s.Config.Spec.GetUpdate().GetStopFirst() || s.Config.Template.Data.IsExclusive {
+		return 0
+	}
+	return min(spec.GetDisruptionBudget(s.Config.Spec, replicaCount), replicaCount)
+}
+
+// measureStoppingExcess returns what the stopping tasks of s reserve beyond p, its footprint. A replica without a running task
+// may be waiting for one of them, as in a stop-first update, and then counts for it.
+func measureStoppingExcess(s *Service, p *footprint) reservation {
+	excess := s.stoppingReservation
+	if !s.Removed {
+		excess.addTasks(p, -max(int64(s.GetDesiredCount())-int64(s.Tasks.Running), 0))
+	}
+	return reservation{max(excess.cpuMillis, 0), max(excess.memoryMiB, 0), max(excess.gpus, 0)}
+}
+
+// GetStoppingUsage returns what the stopping tasks in the scope of prefix reserve beyond GetUsage. It is 0 below feature level 6.
+func (st *Store) GetStoppingUsage(prefix string) (usage Usage) {
+	sum := st.Totals.usage
+	if prefix != "" {
+		tracked, _ := st.prefixUsages.Get(prefix)
+		sum = tracked.usageSum
+	}
+	if !st.IsBelowLevel6() {
+		sum.stopping.addTo(&usage)
+	}
+	return usage
+}
+
+// AddRequestedReservation adds the reservation of one task of next to requested, if a command that has led to next from previous
+// may start tasks that replace no stopping ones. previous is nil for a new service.
+func AddRequestedReservation(requested *Usage, previous, next *Service, replacesTasks bool) {
+	var before footprint
+	if previous != nil && previous.ID == next.ID {
+		before = previous.footprint
+	}
+	after := &next.footprint
+	hasGrown := after.replicas > before.replicas || after.cpuMillis > before.cpuMillis || after.memoryMiB > before.memoryMiB || after.gpus > before.gpus
+	mayOverlap := replacesTasks && (after.maxSurge+after.rebalanceSurge > 0 || next.Config.Spec.GetJob())
+	if (hasGrown || mayOverlap) && (after.replicas > 0 || after.isGlobal) {
+		var task reservation
+		task.addTasks(after, 1)
+		task.addTo(requested)
+	}
+}
+
+// RefreshFootprint is UpdateFootprint for a service that the block may not have changed. It returns the current copy of s.
+func (st *Store) RefreshFootprint(s *Service) *Service {
+	if s.dirty {
+		s = st.EditService(s.GetIndex())
+		st.UpdateFootprint(s, false)
+	}
+	return s
+}

@@ -1,0 +1,46 @@
+package state
+
+import (
+	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/internal/state/rejection"
+	"github.com/quorate/quorate/internal/state/store"
+)
+
+// measureRequestedReservations updates the footprint of each service in which operations start tasks, so that no operation has
+// to. The result is positive for each resource of which they may reserve more. They have led from before to after.
+func measureRequestedReservations(before, after *State, operations []*api.Operation) (requested store.Usage) {
+	if after.IsBelowLevel6() {
+		return requested
+	}
+	st := after.getStore()
+	for _, operation := range operations {
+		if !startsTasks(operation) {
+			continue
+		}
+		names := []string{getTarget(operation)}
+		if operation.GetPutSecret() != nil {
+			names = st.ListSecretConsumers(names[0])
+		}
+		for _, name := range names {
+			if next := st.LookUpService(name); next != nil {
+				next = st.RefreshFootprint(next)
+				store.AddRequestedReservation(&requested, before.getStore().LookUpService(name), next, operation.GetScaleService() == nil)
+			}
+		}
+	}
+	return requested
+}
+
+// checkStoppingReservations rejects the request of operator for more of a resource while the usage of that, together with the
+// reservations of stopping tasks, exceeds quota.
+func (s *State) checkStoppingReservations(operator *api.Operator, quota *usage, requested store.Usage) error {
+	used := s.getStore().GetUsage(operator.ServicePrefix)
+	for resource, stopping := range s.getStore().GetStoppingUsage(operator.ServicePrefix) {
+		if limit := quota[resource]; requested[resource] > 0 && stopping > 0 && limit != 0 && used[resource]+stopping > limit {
+			return rejection.New(api.ResultCode_RESULT_CODE_QUOTA_EXCEEDED,
+				"the names that start with %q would have %d %s, and the quota of operator %q is %d; stopping tasks hold %d, so repeat the command after their exit",
+				operator.ServicePrefix, used[resource]+stopping, resourceNames[resource], operator.Name, max(limit, 0), stopping)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,53 @@
+package state
+
+import (
+	"testing"
+
+	"github.com/quorate/quorate/api"
+)
+
+// newClusterAtQuota has the operator shop, whose quota of CPU the four running replicas of shop-web use up.
+func newClusterAtQuota(t *testing.T, update *api.UpdatePolicy) *cluster {
+	c := newCluster(t)
+	c.applyOperations(buildAddWorker("w0"), buildAddBounded("shop", roleDeployer, "shop", &api.OperatorBounds{CpuMillisQuota: 400}))
+	c.expectResult("shop", codeApplied, "", buildEditedDeploy("shop-web", 4, func(spec *api.ServiceSpec) { spec.Task.CpuMillis, spec.Update = 100, update }))
+	c.settleTasks()
+	return c
+}
+
+func TestQuotaCountsTheReservationsOfStoppingTasks(t *testing.T) {
+	for _, stop := range []*api.Operation{buildScale("shop-web", 0), buildRemoveService("shop-web")} {
+		c := newClusterAtQuota(t, nil)
+		c.expectResult("shop", codeApplied, "", buildEditedDeploy("shop-idle", 0, setCPUMillis(100)))
+		c.expectResult("shop", codeApplied, "", stop)
+		for range 2 {
+			c.expectResult("shop", codeQuota, "stopping tasks hold 400", buildEditedDeploy("shop-next", 1, setCPUMillis(100)))
+			c.expectResult("shop", codeQuota, "stopping tasks hold 400", buildScale("shop-idle", 1))
+			c.state = reloadState(t, c.state)
+		}
+		c.expectResult("shop", codeApplied, "", buildDeploy("shop-unreserved", 1))
+		c.settleTasks()
+		c.expectResult("shop", codeApplied, "", buildScale("shop-idle", 4))
+	}
+}
+
+func TestQuotaLetsOneCommandMoveReplicasButNotAccumulateStoppingTasks(t *testing.T) {
+	c := newClusterAtQuota(t, nil)
+	c.expectResult("shop", codeApplied, "", buildScale("shop-web", 0), buildEditedDeploy("shop-a", 4, setCPUMillis(100)))
+	c.expectResult("shop", codeQuota, "stopping tasks", buildScale("shop-a", 0), buildEditedDeploy("shop-b", 4, setCPUMillis(100)))
+
+	// These commands add no task beside the stopping ones.
+	c.expectResult("shop", codeApplied, "", buildEditedDeploy("shop-a", 4, func(spec *api.ServiceSpec) { spec.Task.Image, spec.Task.CpuMillis = "next", 100 }))
+	c.expectResult("shop", codeApplied, "", buildScale("shop-a", 2))
+}
+
+func TestQuotaCountsTheSecondTasksOfRestartsAndRebalances(t *testing.T) {
+	rebalance := &api.Operation{Kind: &api.Operation_RebalanceService{RebalanceService: &api.RebalanceService{Name: "shop-web"}}}
+	c := newClusterAtQuota(t, nil)
+	c.expectResult("shop", codeQuota, "500 reserved CPU", buildRestartTask("shop-web", c.getFirstTaskID("shop-web")))
+	c.expectResult("shop", codeQuota, "500 reserved CPU", rebalance)
+
+	c = newClusterAtQuota(t, &api.UpdatePolicy{StopFirst: true})
+	c.expectResult("shop", codeApplied, "", buildRestartTask("shop-web", c.getFirstTaskID("shop-web")))
+	c.expectResult("shop", codeApplied, "", rebalance)
+}
