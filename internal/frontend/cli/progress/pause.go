@@ -15,6 +15,16 @@ import (
 // pausePollInterval is the time before each read of the pause, so that a short wait costs no read.
 const pausePollInterval = time.Second
 
+// awaitFirstScan returns current, the reached goal of a global service without slots, unless orchestration is paused. Such a
+// service gets its slots only after the pause.
+func awaitFirstScan(ctx context.Context, conn *app.Connection, current observation) (observation, error) {
+	cluster, err := conn.GetCluster(ctx)
+	if err == nil && cluster.OrchestrationPause != nil {
+		current.done, current.remaining = false, 1
+	}
+	return current, err
+}
+
 // explainPause returns observers that name a pause of orchestration as the cause of their wait. It reads the cluster until
 // the call of stop.
 func explainPause(ctx context.Context, conn *app.Connection, observers []Observer) (explained []Observer, stop func()) {

@@ -11,17 +11,27 @@ import (
 	"github.com/quorate/quorate/internal/wire/apijson"
 )
 
-// ObserveRestart follows the replacement of restarted, which the last command of the connection has assigned.
-func ObserveRestart(restarted *api.TaskInfo) ObserverConstructor {
+// ObserveRestart follows the replacement of restarted, a task of service, which the last command of the connection has assigned.
+func ObserveRestart(restarted *api.TaskInfo, service *api.ServiceSpec) ObserverConstructor {
 	return func(conn *app.Connection, name string) Observer {
-		readNext := watchQuery(conn, &api.Query{Kind: api.QueryKind_QUERY_KIND_TASKS, Service: restarted.Service})
-		return func(ctx context.Context) (observation, error) {
-			result, err := readNext(ctx)
+		query := &api.Query{Kind: api.QueryKind_QUERY_KIND_TASKS, Service: restarted.Service}
+		readNext := watchQuery(conn, query)
+		readFresh := func(ctx context.Context) (*api.QueryResult, error) { return conn.Read(ctx, query) }
+		observeResult := func(ctx context.Context, readResult func(context.Context) (*api.QueryResult, error)) (observation, error) {
+			result, err := readResult(ctx)
 			if err != nil {
 				return observation{}, fmt.Errorf("the tasks of service %s cannot be read: %w", restarted.Service, err)
 			}
-			return describeRestart(name, restarted.Id, conn.Applied.Result.GetCommandId(), result.Tasks)
+			current, err := describeRestart(name, restarted.Id, conn.Applied.Result.GetCommandId(), result.Tasks)
+			current.stabilityPeriod, current.showsEveryExit = getStabilityPeriod(service), true
+			return current, err
 		}
+		check := &stabilityCheck{
+			conn: conn, serviceName: restarted.Service,
+			observeWatch: func(ctx context.Context) (observation, error) { return observeResult(ctx, readNext) },
+			observeFresh: func(ctx context.Context) (observation, error) { return observeResult(ctx, readFresh) },
+		}
+		return check.observeProgress
 	}
 }
 
@@ -47,8 +57,6 @@ func describeRestart(name string, restartedID uint64, commandID []byte, tasks []
 		current.remaining++
 		current.description += fmt.Sprintf(", and task %d has not exited", restartedID)
 	}
-	if current.done = current.remaining == 0; replacement.Runtime == api.Runtime_RUNTIME_CONTAINER {
-		current.stabilityPeriod = stabilityPeriod
-	}
+	current.done = current.remaining == 0
 	return current, nil
 }

@@ -114,7 +114,14 @@ func observeService(conn *app.Connection, name string, goal serviceGoal, isJob b
 			return describeJob(&job, service)
 		}
 		completedCount, err := countCompletedTasks(ctx, conn, service)
-		return describeProgress(service, goal, completedCount, earlierFailure), err
+		if err != nil {
+			return observation{}, err
+		}
+		current := describeProgress(service, goal, completedCount, earlierFailure)
+		if current.done && service.Spec.GetGlobal() && service.DesiredTasks == 0 {
+			return awaitFirstScan(ctx, conn, current)
+		}
+		return current, nil
 	}
 	check := &stabilityCheck{
 		conn: conn, serviceName: name,
@@ -147,13 +154,20 @@ func describeProgress(service *api.ServiceInfo, goal serviceGoal, completedCount
 		current.completed = service.UpdatedTasks + completedCount
 	}
 	current.remaining = uint64(max(desired, running)) - uint64(min(current.completed, desired)) + uint64(service.StoppingTasks)
+	if goal.followsRollout() && lacksOnlyEarlierReplicas(service) {
+		// The exit of a canary ends this state, through the failure action.
+		current.remaining, current.showsEveryExit = uint64(service.StoppingTasks), true
+		current.warning += fmt.Sprintf("; %d replicas of the earlier revision have exited", service.RestartingTasks+service.FailedTasks)
+	}
+	awaitsEvictedWorkers := goal.followsRollout() && service.RolloutState != api.RolloutState_ROLLOUT_STATE_NONE &&
+		service.Spec.GetGlobal() && desired == 0 && service.LostTasks > 0
+	if awaitsEvictedWorkers {
+		current.remaining++
+	}
 	isRebalancing := goal == goalRebalance && service.Rebalancing
 	current.done = current.remaining == 0 && !isRolling && !isRebalancing
-	if service.Spec.GetTask().RunsCode() && completedCount < desired {
-		current.stabilityPeriod = stabilityPeriod
-		// A service whose tasks are never restarted is usually a job without that mode.
-		if service.Spec.GetRestart().GetCondition() == api.RestartCondition_RESTART_CONDITION_NONE && service.Spec.GetTask().IsContainer() {
-			current.stabilityPeriod = oneShotStabilityPeriod
+	if completedCount < desired {
+		if current.stabilityPeriod = getStabilityPeriod(service.Spec); isOneShot(service.Spec) {
 			current.warning = fmt.Sprintf("service %s is still running; with the mode replicated-job, the command waits for its exit code",
 				service.Spec.GetName())
 		}
@@ -177,6 +191,10 @@ func describeProgress(service *api.ServiceInfo, goal serviceGoal, completedCount
 		// A task that stops frees capacity, so nothing is blocked yet.
 	case service.PendingTasks > 0:
 		current.cause, current.isBlocked = output.DescribePending(service), !service.AwaitsStoppingTasks && !service.AwaitsPreemption
+	case awaitsEvictedWorkers:
+		current.cause, current.isBlocked = "its tasks are on down workers, and no other worker is eligible", true
+	case service.Spec.GetGlobal() && desired == 0 && isRolling:
+		current.cause, current.isBlocked = output.NoEligibleWorkerMessage, true
 	case service.Spec.GetGlobal() && desired == 0:
 		current.warning = fmt.Sprintf("service %s has no task, because %s", service.Spec.Name, output.NoEligibleWorkerMessage)
 	case running < desired && service.LostTasks > 0 && service.RestartingTasks+service.FailedTasks == 0:
@@ -186,6 +204,13 @@ func describeProgress(service *api.ServiceInfo, goal serviceGoal, completedCount
 	}
 	current.warning = appendLostTaskWarning(current.warning, service.Spec.GetName(), service.LostTasks)
 	return current
+}
+
+// lacksOnlyEarlierReplicas reports whether all canaries of service run and await their promotion, while other replicas have exited.
+func lacksOnlyEarlierReplicas(service *api.ServiceInfo) bool {
+	canaryCount := min(service.Spec.GetUpdate().GetCanaries(), max(service.DesiredTasks, 2)-1)
+	return service.RolloutState == api.RolloutState_ROLLOUT_STATE_AWAITING_PROMOTION && service.UpdatedTasks >= max(canaryCount, 1) &&
+		service.PendingTasks == 0 && service.RestartingTasks+service.FailedTasks > 0
 }
 
 // appendLostTaskWarning extends warning, which may be empty, if lostCount tasks of the service or worker name are on down workers.

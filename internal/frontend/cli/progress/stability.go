@@ -25,6 +25,22 @@ type stabilityCheck struct {
 	startedAt time.Time
 }
 
+// getStabilityPeriod returns how long a task of service must run before a wait counts it.
+func getStabilityPeriod(service *api.ServiceSpec) time.Duration {
+	switch {
+	case !service.GetTask().RunsCode():
+		return 0
+	case isOneShot(service):
+		return oneShotStabilityPeriod
+	}
+	return stabilityPeriod
+}
+
+// isOneShot reports whether the containers of service are never restarted. It is then usually a job without that mode.
+func isOneShot(service *api.ServiceSpec) bool {
+	return service.GetRestart().GetCondition() == api.RestartCondition_RESTART_CONDITION_NONE && service.GetTask().IsContainer()
+}
+
 // observeProgress is an Observer that sets isUnconfirmed until a fresh read covers the stability period.
 func (s *stabilityCheck) observeProgress(ctx context.Context) (observation, error) {
 	current, err := s.observeWatch(ctx)
@@ -69,7 +85,7 @@ func (s *stabilityCheck) confirmPeriod(ctx context.Context, unconfirmed observat
 		}
 	}
 	// The history shows an exit and a restart that the watch has missed. Feature level 1 has none.
-	if cluster.FeatureLevel > 1 {
+	if cluster.FeatureLevel > 1 && !unconfirmed.showsEveryExit {
 		history, err := s.conn.Read(ctx, &api.Query{Kind: api.QueryKind_QUERY_KIND_TASK_HISTORY, Service: s.serviceName, Limit: 1})
 		if err != nil {
 			return observation{}, fmt.Errorf("the task history of service %s cannot be read: %w", s.serviceName, err)

@@ -55,6 +55,8 @@ type observation struct {
 	isBlocked bool
 	// hasDeadline says that the cluster itself ends the wait if progress stops.
 	hasDeadline bool
+	// showsEveryExit says that a later observation shows any exit that matters, so those of other tasks restart no stability period.
+	showsEveryExit bool
 	// isJobActive says that a task of a job runs or is about to restart, or that a move copies data, which counts as progress.
 	isJobActive bool
 }

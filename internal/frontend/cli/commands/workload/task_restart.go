@@ -33,8 +33,12 @@ func newTaskRestartCommand(a *app.App) *cobra.Command {
 		if err != nil {
 			return err
 		}
+		service, err := conn.GetService(ctx, task.Service)
+		if err != nil {
+			return err
+		}
 		operation := &api.Operation{Kind: &api.Operation_RestartTask{RestartTask: &api.RestartTask{Service: task.Service, TaskId: task.Id}}}
-		return controlRollout(ctx, conn, wait, arguments[0], operation, progress.ObserveRestart(task))
+		return controlRollout(ctx, conn, wait, arguments[0], operation, progress.ObserveRestart(task, service.Spec))
 	})
 	return command
 }
