@@ -112,7 +112,8 @@ func (c *rolloutController) advanceCursor(s *store.Service) uint32 {
 			return 0
 		}
 		r.Cursor = uint64(index)
-		if !r.WaitsFor(sl) && (c.needsNewTask(s, sl) || c.rules.hasOutdatedPredecessor(s, *sl) ||
+		isKept := sl.IsEvicted() && keepsOutdatedEvictedTasks(c.store, s)
+		if !r.WaitsFor(sl) && !isKept && (c.needsNewTask(s, sl) || c.rules.hasOutdatedPredecessor(s, *sl) ||
 			sl.Phase == store.PhaseUnplaced && c.findWorkerForUpdate(s, index+1) != nil) {
 			return index + 1
 		}

@@ -46,12 +46,29 @@ func (o *Orchestrator) checkCanaryUpdate(existing *store.Service, next *api.Serv
 		change = "volume mounts"
 	case existing.IsGlobal() && (!store.RestrictsEqually(current, next) || current.GetTask().IsContainer() != next.GetTask().IsContainer()):
 		change = "workers of a global service"
-	default:
+	case o.store.IsBelowLevel6():
 		return nil
+	case isLeavingFallback(existing) && existing.HasOutdatedTasks():
+		return rejection.New(api.ResultCode_RESULT_CODE_CONFLICT,
+			"service %q is being rolled back, and an update with canaries would keep tasks of revision %d until its promotion; "+
+				"let the rollback finish, or deploy with --update-canaries 0", next.GetName(), existing.Config.Fallback.GetRevision())
+	default:
+		return checkServiceWideChange(current, next)
 	}
 	return rejection.New(api.ResultCode_RESULT_CODE_INVALID,
 		"service %q: an update with canaries cannot change the %s, which would not wait for the promotion; deploy that change with --update-canaries 0",
 		next.GetName(), change)
+}
+
+// checkServiceWideChange rejects an update with canaries that changes a setting of all replicas.
+func checkServiceWideChange(current, next *api.ServiceSpec) error {
+	setting := spec.FindServiceWideChange(current, next)
+	if setting == "" {
+		return nil
+	}
+	return rejection.New(api.ResultCode_RESULT_CODE_INVALID,
+		"service %q: an update with canaries cannot change the %s, which would apply to all replicas before the promotion; "+
+			"deploy that change on its own, or with --update-canaries 0", next.GetName(), setting)
 }
 
 // applyCanaryPolicy follows updateSpec in a deploy that has replaced the spec previous.
@@ -157,10 +174,11 @@ func (c *rolloutController) takeSlot(s *store.Service, number uint32) {
 	}
 }
 
-// lacksTriedCanary reports whether an update has taken its canaries, and none has run, because no worker has room for them.
-func lacksTriedCanary(s *store.Service) bool {
+// lacksTriedCanary reports whether an update has taken its canaries, and none has run, because no worker can start them.
+func lacksTriedCanary(st *store.Store, s *store.Service) bool {
 	r := &s.Rollout
-	return r.Canaries != 0 && r.Stage == store.StageMonitoring && !r.HasReadyTask && r.Failures == 0 && s.GetUpdatedCount() == 0 && s.GetDesiredCount() > 0
+	return r.Canaries != 0 && r.Stage == store.StageMonitoring && !r.HasReadyTask && r.Failures == 0 && s.GetUpdatedCount() == 0 &&
+		(s.GetDesiredCount() > 0 || followsEvictedWorkers(st, s))
 }
 
 // awaitPromotion takes the place of completeRollout during the canary stage.
@@ -169,15 +187,16 @@ func (c *rolloutController) awaitPromotion(s *store.Service) {
 	c.effects.emitEvent("rollout.awaiting-promotion", s.GetName(), fmt.Sprintf("the update to revision %d awaits its promotion", s.Config.Number))
 }
 
-// selectCanaryStageRemoval returns the slot that a scale-down removes first: a canary other than excluded if there are too many for
-// the new replica count, and otherwise unavailable, which may be 0.
+// selectCanaryStageRemoval returns the slot that a scale-down removes first: unavailable, or if that is 0, a canary other than
+// excludedNumber if there are too many for the new replica count. A ready task matters more than the number of canaries.
 func (c *replicaController) selectCanaryStageRemoval(s *store.Service, unavailable, excludedNumber uint32) uint32 {
 	if s.Rollout.Canaries == 0 {
 		return unavailable
 	}
 	// The removal of an unready canary may have to be made up for.
 	restartScan(&s.Rollout)
-	if countCanarySlots(c.store, s) < int(s.Replicas) || unavailable != 0 && s.Config.IsCurrent(s.GetSlot(unavailable).Revision) {
+	if countCanarySlots(c.store, s) < int(s.Replicas) ||
+		unavailable != 0 && (!c.store.IsBelowLevel6() || s.Config.IsCurrent(s.GetSlot(unavailable).Revision)) {
 		return unavailable
 	}
 	for key := range s.RevisedSlots.Descend(^uint64(0)) {

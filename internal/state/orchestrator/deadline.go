@@ -16,7 +16,7 @@ type deadlineRules interface {
 	// getStartAllowanceMs returns the time for a task to become healthy.
 	getStartAllowanceMs(task *api.TaskSpec) int64
 	// isRolloutProgress reports whether the exit of the stopping task t restarts the deadline of the rollout of s.
-	isRolloutProgress(s *store.Service, t *store.Task) bool
+	isRolloutProgress(st *store.Store, s *store.Service, t *store.Task) bool
 }
 
 type currentDeadlineRules struct{}
@@ -43,14 +43,14 @@ func (currentDeadlineRules) getStartAllowanceMs(task *api.TaskSpec) int64 {
 
 // isRolloutProgress ignores a task that was stopped since the last progress, so that repeated scale-downs cannot keep a
 // stalled rollout active.
-func (currentDeadlineRules) isRolloutProgress(s *store.Service, t *store.Task) bool {
+func (currentDeadlineRules) isRolloutProgress(st *store.Store, s *store.Service, t *store.Task) bool {
 	sl, r := s.GetSlot(t.Slot), &s.Rollout
-	return r.IsActive() && awaitsReadiness(s) && (t.UpdatedClockMs <= r.ProgressClockMs || sl != nil && r.WaitsFor(sl))
+	return r.IsActive() && awaitsReadiness(st, s) && (t.UpdatedClockMs <= r.ProgressClockMs || sl != nil && r.WaitsFor(sl))
 }
 
 // recordStopProgress precedes the deletion of the stopping task t, whose exit is confirmed.
 func (c *rolloutController) recordStopProgress(t *store.Task) {
-	if selectDeadlineRules(c.store).isRolloutProgress(c.store.FindService(t.Template.ServiceID), t) {
+	if selectDeadlineRules(c.store).isRolloutProgress(c.store, c.store.FindService(t.Template.ServiceID), t) {
 		s := c.store.EditServiceOf(t)
 		s.Rollout.ProgressClockMs = c.store.ClockMs
 		c.store.Queues.Enqueue(s)

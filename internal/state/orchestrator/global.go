@@ -63,7 +63,7 @@ func (c currentReplicaRules) keepsEvictedSlot(s *store.Service, sl store.Slot, w
 	if !w.Evicted || w.IsDraining() || sl.TaskID == 0 || sl.PredecessorID != 0 || sl.AwaitedTaskID != 0 {
 		return false
 	}
-	return !c.tasks.isOutdated(s, sl.TaskID)
+	return !c.tasks.isOutdated(s, sl.TaskID) || keepsOutdatedEvictedTasks(c.store, s) && admitsWorker(s, w)
 }
 
 // finishDrains stops the global tasks of each draining worker whose last other task has just exited.
@@ -83,13 +83,16 @@ func (c *replicaController) toggleGlobalSlot(s *store.Service, w *store.Worker, 
 	case c.rules.keepsEvictedSlot(s, *sl, w) || c.tasks.keepsJobSlot(s, sl) || admitsWorker(s, w) && !c.scheduler.ReleasesGlobalSlots(w):
 		next := *sl
 		next.Exempt, next.Rollout = w.Evicted, 0
-		if sl.IsEvicted() && !w.Evicted {
+		hasReturned := sl.IsEvicted() && !w.Evicted
+		if hasReturned {
 			next.Restart = beginReturnPeriod(sl.Restart, c.store.ClockMs)
 		}
 		if w.Evicted {
 			c.rules.recordInterruption(s, w)
 		}
-		c.store.WriteSlot(s, w.Index+1, next.Settle())
+		if c.store.WriteSlot(s, w.Index+1, next.Settle()); hasReturned {
+			c.revisitReturnedSlot(s, w.Index+1, cause)
+		}
 	default:
 		c.rules.recordInterruption(s, w)
 		c.tasks.removeSlot(s, w.Index+1, cause, reasonOfWorker)

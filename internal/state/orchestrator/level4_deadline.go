@@ -21,4 +21,6 @@ func (level4DeadlineRules) getStartAllowanceMs(task *api.TaskSpec) int64 {
 	return int64(task.GetHealthCheck().GetStartPeriodMs())
 }
 
-func (level4DeadlineRules) isRolloutProgress(*store.Service, *store.Task) bool { return false }
+func (level4DeadlineRules) isRolloutProgress(*store.Store, *store.Service, *store.Task) bool {
+	return false
+}

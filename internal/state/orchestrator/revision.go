@@ -24,13 +24,17 @@ func hasSlotsOf(st *store.Store, s *store.Service, r *store.ParsedRevision) bool
 	return found && store.GetKeyRevision(key) <= r.Number || assigned > 0
 }
 
-// listRetainedRevisions returns config.retained for a new revision that replaces tasks.
-func listRetainedRevisions(st *store.Store, s *store.Service) []*store.ParsedRevision {
+// listRetainedRevisions returns config.retained for a new revision that replaces tasks, and has fallback, which may be nil.
+func listRetainedRevisions(st *store.Store, s *store.Service, fallback *api.Revision) []*store.ParsedRevision {
 	retained := append(slices.Clone(s.Config.Retained), s.Config.ParsedRevision)
 	oldest := retained[0]
-	retained = slices.DeleteFunc(retained, func(r *store.ParsedRevision) bool { return r != oldest && !hasSlotsOf(st, s, r) })
+	isRequired := func(r *store.ParsedRevision) bool {
+		return r == oldest || r.Number == fallback.GetRevision() && !st.IsBelowLevel6()
+	}
+	retained = slices.DeleteFunc(retained, func(r *store.ParsedRevision) bool { return !isRequired(r) && !hasSlotsOf(st, s, r) })
 	if len(retained) > maxRetainedRevisions {
-		return slices.Delete(retained, 1, 2)
+		index := 1 + store.CountIf(isRequired(retained[1]))
+		return slices.Delete(retained, index, index+1)
 	}
 	return retained
 }
@@ -83,7 +87,7 @@ func (c currentRevisionRules) replaceConfig(s *store.Service, next *store.Servic
 			// A simulated task never replaces a container.
 			next.Fallback = nil
 		}
-		next.Retained, s.Proven, s.LastFailure, s.FailureEvent = listRetainedRevisions(c.store, s), false, "", store.FailureEvent{}
+		next.Retained, s.Proven, s.LastFailure, s.FailureEvent = listRetainedRevisions(c.store, s, next.Fallback), false, "", store.FailureEvent{}
 	}
 	if nextSpec.GetSchedule() != nil {
 		c.applySchedule(s, next, cause)
@@ -128,7 +132,25 @@ func (c currentRevisionRules) evaluateRevision(s *store.Service) api.RevisionOut
 	if s.Config.Spec.GetJob() {
 		return evaluateJobRevision(s)
 	}
-	return c.evaluateServerRevision(s)
+	outcome := c.evaluateServerRevision(s)
+	if outcome == api.RevisionOutcome_REVISION_OUTCOME_UNPROVEN && isLeavingFallback(s) && repeatsSucceededRevision(s.Config) {
+		// The next update must return to the rollback's target, and not to the release that the operator is undoing.
+		return api.RevisionOutcome_REVISION_OUTCOME_SUCCEEDED
+	}
+	return outcome
+}
+
+// isLeavingFallback reports whether s is being rolled back to other tasks than those of its fallback.
+func isLeavingFallback(s *store.Service) bool {
+	return s.Rollout.IsRollingBack() && s.Config.Fallback != nil && store.ReplacesTasks(s.Config.Fallback.GetSpec(), s.Config.Spec)
+}
+
+// repeatsSucceededRevision reports whether an earlier revision succeeded with the current spec, apart from secret versions.
+func repeatsSucceededRevision(c *store.ServiceConfig) bool {
+	return slices.ContainsFunc(c.Revisions, func(earlier *api.Revision) bool {
+		return earlier.GetOutcome() == api.RevisionOutcome_REVISION_OUTCOME_SUCCEEDED &&
+			(!store.ReplacesTasks(earlier.GetSpec(), c.Spec) || spec.ServiceEqualsExceptSecretVersions(earlier.GetSpec(), c.Spec))
+	})
 }
 
 // evaluateServerRevision is evaluateRevision for a service that is no job.
@@ -284,6 +306,10 @@ func (c *revisionController) wakeRollout(s *store.Service) {
 // recordProgress notes that the task of sl has become ready or has exited, if sl is in the batch.
 func (c currentRevisionRules) recordProgress(s *store.Service, sl store.Slot, succeeded bool) {
 	if r := &s.Rollout; r.WaitsFor(&sl) {
+		if succeeded && !r.HasReadyTask && s.EvictedSlotCount > 0 && followsEvictedWorkers(c.store, s) {
+			// The scan has passed over the evicted slots.
+			restartScan(r)
+		}
 		r.ProgressClockMs, r.HasReadyTask = c.store.ClockMs, r.HasReadyTask || succeeded
 	}
 }

@@ -2,10 +2,13 @@ package orchestrator
 
 import (
 	"cmp"
+	"slices"
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/state/rejection"
+	"github.com/quorate/quorate/internal/state/spec"
+	"github.com/quorate/quorate/internal/state/stable"
 	"github.com/quorate/quorate/internal/state/store"
 	"github.com/quorate/quorate/internal/wire/statepb"
 )
@@ -36,6 +39,9 @@ func (o *Orchestrator) RollbackService(
 	if err := cmp.Or(checkJobChange(s, next), o.checkJobConversion(s, next), o.checkJobRollback(s, operation, target)); err != nil {
 		return 0, err
 	}
+	if err := checkRollbackOfRotation(s, target, next); err != nil && !o.store.IsBelowLevel6() {
+		return 0, err
+	}
 	o.offerRollbackCredentials(s, next, storedCredentials, preferred, s.Config.Spec)
 	if err := o.volumes.checkRollback(s, next, false); err != nil {
 		return 0, rejection.New(api.ResultCode_RESULT_CODE_CONFLICT,
@@ -46,6 +52,35 @@ func (o *Orchestrator) RollbackService(
 	o.revisions.incrementVersion(s)
 	o.store.PublishService(s)
 	return s.Version, nil
+}
+
+// checkRollbackOfRotation rejects a rollback to target, with next as the resulting spec, if only finished rotations of secrets have
+// followed target. It would keep their versions, and so change nothing. The operator may mean a rotation, or the release before it.
+func checkRollbackOfRotation(s *store.Service, target *api.Revision, next *api.ServiceSpec) error {
+	current, revisions := s.Config.Spec, s.Config.Revisions
+	hasEqualVersion := func(a, b *api.SecretReference) bool { return a.GetVersion() == b.GetVersion() }
+	hasCurrentVersions := func(other *api.ServiceSpec) bool {
+		return slices.EqualFunc(other.GetTask().GetSecrets(), current.GetTask().GetSecrets(), hasEqualVersion)
+	}
+	if len(s.Config.Retained) > 0 || hasCurrentVersions(target.GetSpec()) || !hasCurrentVersions(next) {
+		return nil
+	}
+	for len(revisions) > 0 && spec.ServiceEqualsExceptSecretVersions(revisions[len(revisions)-1].GetSpec(), current) {
+		revisions = revisions[:len(revisions)-1]
+	}
+	if len(revisions) > 0 && target.GetRevision() <= revisions[len(revisions)-1].GetRevision() {
+		return nil
+	}
+	remedy := "'secret update' with the earlier value undoes a rotation"
+	for _, release := range slices.Backward(revisions) {
+		if release.GetOutcome() == api.RevisionOutcome_REVISION_OUTCOME_SUCCEEDED {
+			remedy += stable.Sprintf(", and 'service rollback --to-revision %d %s' restores the earlier spec", release.GetRevision(), s.GetName())
+			break
+		}
+	}
+	return rejection.New(api.ResultCode_RESULT_CODE_CONFLICT,
+		"service %q has only got new secret versions since revision %d, which a rollback keeps, so it would change nothing: %s",
+		s.GetName(), target.GetRevision(), remedy)
 }
 
 // selectRollbackTarget returns the revision with number, or the default target if number is 0, and the resolver of its secrets.

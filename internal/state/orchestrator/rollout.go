@@ -41,7 +41,7 @@ func (c currentRolloutRules) advanceActiveRollout(s *store.Service) {
 	c.fillBatches(s)
 	switch {
 	case !c.work.hasBudget() || c.store.ClockMs < c.rules.getRolloutWakeTime(s) || r.AwaitsOperator():
-	case awaitsReadiness(s):
+	case awaitsReadiness(c.store, s):
 		c.rules.failStalledRollout(s)
 		// A failure can change the number of slots, and a rollback must repair slots before they are filled.
 		c.work.endTurn()
@@ -52,18 +52,16 @@ func (c currentRolloutRules) advanceActiveRollout(s *store.Service) {
 	}
 }
 
-// canResumeRollout reports whether a replica needs a task, and a worker takes one of the current revision.
+// canResumeRollout reports whether a replica needs a task, and a worker takes one of the current revision. A global
+// service resumes its rollout through revisitSlot instead.
 func (c *rolloutController) canResumeRollout(s *store.Service) bool {
-	return s.PhaseCounts[store.PhaseVacant]+s.GetMissingCount() > 0 && c.findWorkerForUpdate(s, 0) != nil
+	return !s.IsGlobal() && s.PhaseCounts[store.PhaseVacant]+s.GetMissingCount() > 0 && c.findWorkerForUpdate(s, 0) != nil
 }
 
 // mustSuspendRollout reports whether a rollout ends without having run its revision, although it has tasks to replace.
 // Those are on evicted workers, and no other worker has room.
 func (c currentRolloutRules) mustSuspendRollout(s *store.Service) bool {
-	if s.IsGlobal() || s.Proven || s.Rollout.Failures > 0 {
-		return false
-	}
-	return !s.Rollout.HasReadyTask && s.GetUpdatedCount() == 0 && len(s.Config.Retained) > 0 && s.HasOutdatedTasks()
+	return isRevisionUntried(s) && s.Rollout.Failures == 0 && (!s.IsGlobal() && s.HasOutdatedTasks() || awaitsEvictedWorkers(c.store, s))
 }
 
 // awaitsNewSlots reports whether fillSlots has yet to try a replica that belongs to the rollout.
@@ -72,10 +70,10 @@ func (c currentRolloutRules) awaitsNewSlots(s *store.Service) bool {
 }
 
 // awaitsReadiness reports whether a rollout that has taken all the slots that it may needs a task to become ready.
-func awaitsReadiness(s *store.Service) bool {
+func awaitsReadiness(st *store.Store, s *store.Service) bool {
 	// The exit of an unhealthy task counts against the rollout, and may come after the monitor period.
 	awaitsExit := s.Rollout.Stage == store.StageMonitoring && s.Tasks.Failing > 0
-	return s.IsBatchUnfinished() || s.Rollout.BatchRemaining > 0 || awaitsExit || lacksTriedCanary(s)
+	return s.IsBatchUnfinished() || s.Rollout.BatchRemaining > 0 || awaitsExit || lacksTriedCanary(st, s)
 }
 
 // getRolloutWakeTime returns the time of an active rollout's progress deadline, next batch or completion, or 0.
@@ -84,7 +82,7 @@ func (c currentRolloutRules) getRolloutWakeTime(s *store.Service) int64 {
 	switch {
 	case !r.IsActive() || r.AwaitsOperator():
 		return 0
-	case awaitsReadiness(s):
+	case awaitsReadiness(c.store, s):
 		return r.ProgressClockMs + spec.GetProgressDeadlineMs(policy) + selectDeadlineRules(c.store).getRolloutAllowanceMs(s)
 	case r.Stage != store.StageMonitoring:
 		return r.ProgressClockMs + max(int64(policy.GetDelayMs()), r.FirstBatchMonitorMs)

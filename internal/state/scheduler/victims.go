@@ -118,7 +118,7 @@ func (sc *Scheduler) PlanPreemption(request *PreemptionRequest, w *store.Worker)
 	})
 	plan.WorkerIndex = w.Index
 	for _, candidate := range candidates {
-		if len(plan.Victims) < MaxVictims && measureShare(candidate.Amount, deficit) > 0 && !plan.takesLastReadyTask(candidate) {
+		if len(plan.Victims) < MaxVictims && measureShare(candidate.Amount, deficit) > 0 && !plan.takesLastReadyTask(sc.store, candidate) {
 			plan.Victims, deficit = append(plan.Victims, candidate), deficit.Add(candidate.Amount, -1)
 		}
 	}
@@ -170,14 +170,14 @@ func measureShare(amount, deficit store.Amount) (share int64) {
 }
 
 // takesLastReadyTask reports whether a service with the priority normal would have no ready task without candidate and the victims.
-// Until a promotion, canaries do not substitute for the tasks of the oldest revision, because their spec may yet fail.
-func (p *PreemptionPlan) takesLastReadyTask(candidate Victim) bool {
+// Until a promotion, canaries do not substitute for the tasks of the earlier revision, because their spec may yet fail.
+func (p *PreemptionPlan) takesLastReadyTask(st *store.Store, candidate Victim) bool {
 	if candidate.rank != store.RankNormal || !candidate.Task.IsServing() {
 		return false
 	}
 	s := candidate.Service
 	isCounted := func(*store.Template) bool { return true }
-	if s.Rollout.Canaries != 0 && len(s.Config.Retained) > 0 && candidate.Task.Template.RunsLike(s.Config.Retained[0].Template) {
+	if s.Rollout.Canaries != 0 && len(s.Config.Retained) > 0 && candidate.Task.Template.RunsLike(s.GetCanaryBaseline(st).Template) {
 		isCounted = candidate.Task.Template.RunsLike
 	}
 	remaining := s.CountRunningTasks(isCounted)

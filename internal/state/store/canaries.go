@@ -1,6 +1,8 @@
 package store
 
 import (
+	"cmp"
+
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/internal/state/stable"
 )
@@ -31,4 +33,21 @@ func (s *Service) DescribeRollout() (state api.RolloutState, message string) {
 // GetFirstCurrentKey returns the lowest key in s.RevisedSlots that a slot of the current revision can have.
 func (s *Service) GetFirstCurrentKey() uint64 {
 	return MakeIndexKey(ReadinessReady, s.Config.GetLowestNumber(s.Config.ParsedRevision), 0)
+}
+
+// FindRetainedFallback returns the retained revision that is the fallback of s, or nil. That is the oldest one, unless an update
+// has superseded the rollback of the oldest one.
+func (s *Service) FindRetainedFallback(st *Store) *ParsedRevision {
+	if st.IsBelowLevel6() {
+		return s.Config.GetStableRevision()
+	}
+	if r := s.Config.ResolveRevision(s.Config.Fallback.GetRevision()); r.Number == s.Config.Fallback.GetRevision() {
+		return r
+	}
+	return nil
+}
+
+// GetCanaryBaseline returns the revision that runs beside the canaries of s, which must have a retained revision.
+func (s *Service) GetCanaryBaseline(st *Store) *ParsedRevision {
+	return cmp.Or(s.FindRetainedFallback(st), s.Config.Retained[0])
 }

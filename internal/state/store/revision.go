@@ -160,9 +160,9 @@ func (s *Service) GetNewSlotRevision(st *Store) *ParsedRevision {
 	if s.Config.Spec.GetJob() && !st.IsBelowLevel4() {
 		return s.Config.ParsedRevision
 	}
-	r, stable := &s.Rollout, s.Config.GetStableRevision()
+	r, stable := &s.Rollout, s.FindRetainedFallback(st)
 	if r.Canaries != 0 && len(s.Config.Retained) > 0 {
-		return s.Config.Retained[0]
+		return s.GetCanaryBaseline(st)
 	}
 	if r.IsPaused() && stable == nil {
 		// No revision has succeeded, but one that still runs is a better choice than one that has failed.

@@ -1,0 +1,37 @@
+package orchestrator
+
+import (
+	"testing"
+
+	"github.com/quorate/quorate/api"
+)
+
+func TestScaleDownKeepsTheOnlyReadyTaskAlthoughItIsACanary(t *testing.T) {
+	s, service := newRolloutSimulation(t, 2, &api.UpdatePolicy{Canaries: 1})
+	s.deployImage(service, "v2")
+	s.requireSettledImages(awaitingPromotion, map[string]int{"v1": 1, "v2": 1})
+	s.failTask(s.listTasksOfImage("v1")[0].GetId())
+	s.requireChanges(s.scaleService("web", 1).TaskChanges, 0, 0, 0)
+	s.requireSettledImages(awaitingPromotion, map[string]int{"v2": 1})
+}
+
+func TestUpdateWithCanariesChangesNoServiceWideSetting(t *testing.T) {
+	for setting, edit := range map[string]func(*api.ServiceSpec){
+		"priority": func(service *api.ServiceSpec) { service.Priority = api.Priority_PRIORITY_LOW },
+		"labels":   func(service *api.ServiceSpec) { service.Labels = []*api.Label{{Key: "traefik.enable", Value: "true"}} },
+		"restart policy": func(service *api.ServiceSpec) {
+			service.Restart = &api.RestartPolicy{Condition: api.RestartCondition_RESTART_CONDITION_NONE}
+		},
+	} {
+		s, service := newRolloutSimulation(t, 4, &api.UpdatePolicy{Canaries: 1})
+		edit(service)
+		update := setImage("v2", service.CloneVT())
+		s.requireRejection(s.tryDeploy(update), api.ResultCode_RESULT_CODE_INVALID, "cannot change the "+setting)
+
+		// These are the steps of the rejection's remedy.
+		s.requireChanges(s.deployService(service).TaskChanges, 0, 0, 0)
+		update.Labels = append(update.Labels, &api.Label{Key: "version", Value: "2"})
+		s.deployService(update)
+		s.requireSettledImages(awaitingPromotion, map[string]int{"v1": 3, "v2": 1})
+	}
+}
