@@ -60,7 +60,7 @@ func needsRepair(s *store.Service, sl *store.Slot, class store.Readiness) bool {
 // fillBatches takes slots until the rollout has to wait, or none is outdated.
 func (c *rolloutController) fillBatches(s *store.Service) {
 	for r := &s.Rollout; r.Stage == store.StageScanning && c.work.hasBudget() && !c.closeGate(s); {
-		number := cmp.Or(c.findUnreadyOutdatedSlot(s), findSupersededCanary(s))
+		number := cmp.Or(c.findUnreadyOutdatedSlot(s), c.findSupersededCanary(s))
 		if number == 0 {
 			number = c.advanceCursor(s)
 		}

@@ -3,6 +3,8 @@ package orchestrator
 import (
 	"cmp"
 	"fmt"
+	"iter"
+	"slices"
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
@@ -103,9 +105,17 @@ func getCanaryLimit(s *store.Service) int {
 }
 
 // countCanarySlots returns the number of slots with the current revision, up to one more than Rollout.Canaries.
-func countCanarySlots(st *store.Store, s *store.Service) (count int) {
+func countCanarySlots(st *store.Store, s *store.Service) int {
+	return countRevisedSlots(st, s, s.Config.ParsedRevision)
+}
+
+// countRevisedSlots is countCanarySlots for r, which is not the oldest retained revision.
+func countRevisedSlots(st *store.Store, s *store.Service, r *store.ParsedRevision) (count int) {
 	const keysPerCostUnit = 16
-	for range s.RevisedSlots.Ascend(s.GetFirstCurrentKey()) {
+	for key := range s.RevisedSlots.Ascend(store.MakeIndexKey(store.ReadinessReady, s.Config.GetLowestNumber(r), 0)) {
+		if store.GetKeyRevision(key) > r.Number {
+			break
+		}
 		if count++; count > int(s.Rollout.Canaries) {
 			break
 		}
@@ -114,14 +124,16 @@ func countCanarySlots(st *store.Store, s *store.Service) (count int) {
 	return count
 }
 
-// mayTakeSlot reports whether a pause and the canary stage let the rollout update sl. A slot of the oldest revision becomes a
-// canary only if the slots of superseded updates are too few.
+// mayTakeSlot reports whether a pause and the canary stage let the rollout update sl. A slot becomes a canary only if the slots
+// of newer superseded updates are too few.
 func (c *rolloutController) mayTakeSlot(s *store.Service, sl *store.Slot) bool {
 	switch r := &s.Rollout; {
 	case r.IsPausedByOperator:
 		return false
 	case r.Canaries == 0 || s.Config.IsCurrent(sl.Revision):
 		return true
+	case s.IsRevised(sl) && !c.store.IsBelowLevel6():
+		return c.countPreferredCanarySlots(s, s.GetSlotRevision(sl)) < getCanaryLimit(s)
 	case s.IsRevised(sl):
 		return countCanarySlots(c.store, s) < getCanaryLimit(s)
 	}
@@ -141,10 +153,43 @@ func (c *rolloutController) closeGate(s *store.Service) bool {
 	return true
 }
 
+// listSupersededRevisions iterates over the retained revisions whose slots become canaries first, the newest first. It omits those
+// that have the tasks of the baseline, such as the rollback of an abort.
+func (c *rolloutController) listSupersededRevisions(s *store.Service) iter.Seq[*store.ParsedRevision] {
+	return func(yield func(*store.ParsedRevision) bool) {
+		for index, r := range slices.Backward(s.Config.Retained) {
+			baseline := s.GetCanaryBaseline(c.store)
+			if index > 0 && (!r.Template.RunsLike(baseline.Template) || !store.RestrictsEqually(r.Spec, baseline.Spec)) && !yield(r) {
+				return
+			}
+		}
+	}
+}
+
+// countPreferredCanarySlots counts the canaries, and the slots that become canaries before those of taken. The count is exact up to
+// Rollout.Canaries.
+func (c *rolloutController) countPreferredCanarySlots(s *store.Service, taken *store.ParsedRevision) int {
+	count := countCanarySlots(c.store, s)
+	for r := range c.listSupersededRevisions(s) {
+		if r == taken {
+			break
+		}
+		count += countRevisedSlots(c.store, s, r)
+	}
+	return count
+}
+
 // findSupersededCanary returns the number of the slot of the newest superseded update during the canary stage, or 0.
-func findSupersededCanary(s *store.Service) uint32 {
+func (c *rolloutController) findSupersededCanary(s *store.Service) uint32 {
 	if s.Rollout.Canaries == 0 {
 		return 0
+	}
+	if !c.store.IsBelowLevel6() {
+		for r := range c.listSupersededRevisions(s) {
+			if key, found := s.RevisedSlots.SeekLast(store.MakeIndexKey(store.ReadinessReady, r.Number+1, 0)); found && s.Config.ResolveRevision(store.GetKeyRevision(key)) == r {
+				return store.GetSlotNumber(key)
+			}
+		}
 	}
 	key, _ := s.RevisedSlots.SeekLast(s.GetFirstCurrentKey())
 	return store.GetSlotNumber(key)

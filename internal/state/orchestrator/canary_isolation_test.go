@@ -35,3 +35,28 @@ func TestUpdateWithCanariesChangesNoServiceWideSetting(t *testing.T) {
 		s.requireSettledImages(awaitingPromotion, map[string]int{"v1": 3, "v2": 1})
 	}
 }
+
+func TestUpdateTakesTheSupersededCanaryBeforeAnUnreadySlot(t *testing.T) {
+	s, service := newRolloutSimulation(t, 4, &api.UpdatePolicy{Parallelism: new(uint32(0))})
+	s.deployImage(service, "v2")
+	s.runUntil(250, func() bool { return s.getService("web").GetUpdatedTasks() == 4 })
+	service.Update.Canaries = 1
+	s.deployImage(service, "v3")
+	s.requireSettledImages(awaitingPromotion, map[string]int{"v2": 3, "v3": 1})
+	s.failTask(s.listTasksOfImage("v2")[0].GetId())
+	s.deployImage(service, "v4")
+	s.requireSettledImages(awaitingPromotion, map[string]int{"v2": 3, "v4": 1})
+}
+
+func TestUpdateTakesTheCanariesThatAnUnfinishedAbortHasLeft(t *testing.T) {
+	s, service := newRolloutSimulation(t, 6, &api.UpdatePolicy{Canaries: 2})
+	service.Rollback = &api.UpdatePolicy{DelayMs: 10_000}
+	s.deployService(service)
+	s.deployImage(service, "v2")
+	s.requireSettledImages(awaitingPromotion, map[string]int{"v1": 4, "v2": 2})
+	s.requireNoError(s.rollBackWeb(0))
+	s.runUntil(250, func() bool { return s.getService("web").GetUpdatedTasks() == 5 })
+	service.Update.Canaries = 1
+	s.deployImage(service, "v3")
+	s.requireSettledImages(awaitingPromotion, map[string]int{"v1": 5, "v3": 1})
+}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/internal/state/spec"
 	"github.com/quorate/quorate/internal/state/store"
 )
@@ -172,10 +173,13 @@ func measureShare(amount, deficit store.Amount) (share int64) {
 // takesLastReadyTask reports whether a service with the priority normal would have no ready task without candidate and the victims.
 // Until a promotion, canaries do not substitute for the tasks of the earlier revision, because their spec may yet fail.
 func (p *PreemptionPlan) takesLastReadyTask(st *store.Store, candidate Victim) bool {
-	if candidate.rank != store.RankNormal || !candidate.Task.IsServing() {
+	if candidate.rank != store.RankNormal {
 		return false
 	}
 	s := candidate.Service
+	if !candidate.Task.IsServing() {
+		return s.Tasks.Running == 0 && isPlannedReplacement(s, candidate.Task) && !st.IsBelowLevel6()
+	}
 	isCounted := func(*store.Template) bool { return true }
 	if s.Rollout.Canaries != 0 && len(s.Config.Retained) > 0 && candidate.Task.Template.RunsLike(s.GetCanaryBaseline(st).Template) {
 		isCounted = candidate.Task.Template.RunsLike
@@ -185,6 +189,13 @@ func (p *PreemptionPlan) takesLastReadyTask(st *store.Store, candidate Victim) b
 		remaining -= store.CountIf(victim.Service == s && victim.Task.IsServing() && isCounted(victim.Task.Template))
 	}
 	return remaining <= 1
+}
+
+// isPlannedReplacement reports whether a restart or an active rollout has started t, which may be nil, and waits for its readiness.
+// It stands for the ready task that the cluster has stopped.
+func isPlannedReplacement(s *store.Service, t *store.Task) bool {
+	return t != nil && !t.HasBeenReady() && !t.Failing &&
+		(t.Cause.GetKind() == api.CauseKind_CAUSE_KIND_RESTART || s.Rollout.IsActive() && s.Rollout.WaitsFor(s.GetSlot(t.Slot)))
 }
 
 // listCandidates returns all on w that the replica may preempt, in no particular order.
