@@ -11,7 +11,7 @@ import (
 // The addresses of a subnet that tasks get: all but the subnet's own, the gateway's and the broadcast address.
 const (
 	firstHostNumber = 2
-	HostNumberCount = directory.SubnetSize - 3
+	HostNumberCount = min(directory.SubnetSize-3, quotaCap*3/4)
 )
 
 // GetSubnet returns the first address of the subnet of a container worker.

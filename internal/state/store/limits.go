@@ -17,7 +17,7 @@ const (
 	// MaxTotalReplicas is the largest sum of replica counts. A global service counts once for each worker.
 	MaxTotalReplicas = 4_000_000
 	// MaxWorkerTasks is the largest number of tasks on one worker, stopping ones included.
-	MaxWorkerTasks = 4096
+	MaxWorkerTasks = min(4096, quotaCap)
 
 	// maxTrackedVolumes is the number of local mounts of a task whose location is stored. One is enough to pin its slot.
 	maxTrackedVolumes = 8
@@ -29,7 +29,7 @@ const (
 	// maxWorkerSpecKiB keeps an assignment update with all its task specs below api.MaxMessageBytes.
 	maxWorkerSpecKiB = 12 << 10
 	// MaxStoppedTasks is the number of stopped tasks whose IDs a service keeps.
-	MaxStoppedTasks = 32
+	MaxStoppedTasks = min(32, quotaCap)
 	// maxServiceNames bounds the networks, aliases and ingress ports of a service together.
 	maxServiceNames = 256
 	// maxIngressPorts keeps the ingress ports with their endpoints below api.MaxMessageBytes.

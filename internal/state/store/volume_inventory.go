@@ -11,7 +11,7 @@ import (
 // The limits of the inventory that one worker reports after a restore. They bound what a compromised worker can add to the state.
 const (
 	// maxUnknownMarkers is the number of markers that a store may report beyond twice its copies in the backup.
-	maxUnknownMarkers = 16_384
+	maxUnknownMarkers = min(16_384, quotaCap)
 	// maxMarkerBytes is above the size of a marker with MaxCopyInstances numbers and the longest definition.
 	maxMarkerBytes = 64 << 10
 	// maxInventoryBytes bounds the markers of one worker together. Below feature level 6, it applies to each of its stores.

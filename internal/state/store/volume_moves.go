@@ -13,9 +13,9 @@ import (
 // The limits of the moves with data that are in progress.
 const (
 	// MaxMovingCopies is the number of instances in the whole cluster.
-	MaxMovingCopies = 512
+	MaxMovingCopies = min(512, quotaCap/2)
 	// MaxStoreMovingCopies and MaxStoreMoveBytes bound the moves from and to one store, and so its assignment.
-	MaxStoreMovingCopies = 128
+	MaxStoreMovingCopies = min(128, quotaCap/4)
 	MaxStoreMoveBytes    = 96 << 10
 	// moveProgressIntervalMs is the least time between two writes of a move's progress.
 	moveProgressIntervalMs = 1000
