@@ -102,12 +102,16 @@ func (m *Manager) respondToRequest(ctx context.Context, client *clientStream, re
 }
 
 func (m *Manager) authorizeRequest(key certificate.PublicKey, request *clientRequest) error {
+	committed := m.states.GetLatest().State
+	operator, found := committed.FindOperator(key)
+	if found && committed.IsKeyRecentlyExpired(key, m.config.Now().UnixMilli()) {
+		return fmt.Errorf("key %s has expired, and so %s", key, api.UnknownReaderReason)
+	}
 	needsAdministrator := request.KeyOffer || request.RaisePlan || request.isHandoverStep()
 	if !request.Status && request.Relay == nil && request.Backup == nil && !needsAdministrator {
 		// The state authorizes each query and comparison itself.
 		return nil
 	}
-	operator, found := m.states.GetLatest().State.FindOperator(key)
 	if !found {
 		return fmt.Errorf("key %s is not the key of an operator", key)
 	}

@@ -158,8 +158,12 @@ func (s *State) Hash() certificate.Hash { return s.hash }
 func (s *State) AssignmentsRoot() certificate.Hash { return s.getStore().Trees.AssignmentsRoot() }
 
 // GetClockLeadMs returns by how much the clock in the last report of manager index was ahead of cluster time, or 0.
+// The first manager to resume after an outage has no lead: it is cluster time that lags.
 func (s *State) GetClockLeadMs(index int) int64 {
 	reporter, _ := s.witnesses.reporters.Get(uint32(index))
+	if reporter.GetResumedAtMs() != 0 {
+		return 0
+	}
 	return max(0, reporter.GetClockMs()-reporter.GetReportedAtMs())
 }
 

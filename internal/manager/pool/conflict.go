@@ -53,7 +53,8 @@ func (p *Pool) needsUpload(command *state.Command) bool {
 // findProposableHead is findHead for a leader. A follower does not use it: the leader may not know of the conflict.
 func (p *Pool) findProposableHead(parent *state.State, key state.SessionKey, pending *session) *entry {
 	nextSequence, _ := parent.GetSessionProgress(key)
-	if head := pending.entries[nextSequence]; head == nil || head.isContested && !head.isQuarantined() && parent.Classify(head.command) == state.Executable {
+	if head := pending.entries[nextSequence]; head == nil ||
+		head.isContested && !head.isQuarantined() && parent.Classify(head.command) == state.Executable && !p.usesExpiredRight(parent, head.command) {
 		return head
 	}
 	return p.findHead(parent, key, pending)

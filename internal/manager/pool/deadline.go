@@ -16,6 +16,13 @@ func (p *Pool) SetClockLead(leadMs int64) {
 	p.clockLeadMs = leadMs
 }
 
+// usesExpiredRight reports whether command relies on a key or proposal that has expired by this manager's clock, but not yet in the
+// cluster time of parent. Such a command waits for fresh clock reports, and then fails. No clock lead applies, because an outage
+// can look like one.
+func (p *Pool) usesExpiredRight(parent *state.State, command *state.Command) bool {
+	return parent.UsesRecentlyExpiredRight(command, p.now().UnixMilli())
+}
+
 // isOverdue reports whether the deadline of command has passed in real time, but not yet in the cluster time of
 // parent, which stands still during an outage. Such a command waits for fresh clock reports, and then expires.
 func (p *Pool) isOverdue(parent *state.State, command *state.Command) bool {

@@ -19,7 +19,8 @@ func (p *Pool) findHead(parent *state.State, key state.SessionKey, pending *sess
 	if head == nil {
 		return nil
 	}
-	if parent.Classify(head.command) != state.Executable || p.isOverdue(parent, head.command) || head.isQuarantined() {
+	if parent.Classify(head.command) != state.Executable || p.isOverdue(parent, head.command) || p.usesExpiredRight(parent, head.command) ||
+		head.isQuarantined() {
 		head.isBlocked = true
 		return nil
 	}
@@ -59,7 +60,8 @@ func (p *Pool) listRunnable(parent *state.State, signer *backlog, bulkBudget int
 		for ; next != nil && len(runnable) < validity.MaxSignerCommandsPerBlock; next = pending.entries[next.command.Body.Sequence+1] {
 			charged := parent.GetChargedBytes(next.command)
 			isOverBudget := charged > 0 && chargedBytes >= parent.GetByteBudget(next.command.Signer)
-			if isOverBudget || !p.mayPropose(next, bulkBudget) || !next.isContested && p.isOverdue(parent, next.command) {
+			if isOverBudget || !p.mayPropose(next, bulkBudget) || !next.isContested && p.isOverdue(parent, next.command) ||
+				p.usesExpiredRight(parent, next.command) {
 				break
 			}
 			runnable, chargedBytes = append(runnable, signer.newCandidate(next)), chargedBytes+charged
