@@ -88,6 +88,8 @@ func TestScheduleHasNoInstantBeforeTheCommandThatBeginsIt(t *testing.T) {
 			// The first block after the outage has no reports.
 			require.Equal(t, codeApplied, c.executeBlock(nil, operator.buildCommand(test.operation)).Results[0].Code)
 			c.executeBlock(c.buildReports(nil, 0, 1, 2))
+			// These reports end the status wait.
+			c.executeReports(nil, 0, 1, 2)
 			status := c.getService("backup").JobStatus
 			require.Len(t, status.Runs, test.expectedRunCount)
 			require.Equal(t, c.clockMs-outageMs+2*intervalMs, status.NextRunAtMs)
@@ -160,6 +162,8 @@ func TestFaultyManagerRepeatsNoRunAfterARestore(t *testing.T) {
 	c.advanceTime(1000, 0, 1, 2)
 	require.Empty(t, c.getService("backup").JobStatus.Runs)
 	c.jumpTime(intervalMs / 2)
+	// These reports end the status wait.
+	c.executeReports(nil, 0, 1, 2)
 	require.Len(t, c.getService("backup").JobStatus.Runs, 1)
 }
 

@@ -23,6 +23,9 @@ func definePauseOperations() []operationDefinition[*api.Operation] {
 		defineOperation((*api.Operation).GetResumeOrchestration, operationDefinition[*api.ResumeOrchestration]{
 			action: "orchestration.resume", featureLevel: 5, role: roleAdmin, class: eventClassAccess,
 			apply: func(s *State, _ *request, _ *api.ResumeOrchestration) error {
+				if s.IsOrchestrationPaused() {
+					s.orchestrator.BeginStatusWait()
+				}
 				s.orchestrator.Resume()
 				return nil
 			},

@@ -86,6 +86,7 @@ func (r *Reporter) Run(ctx context.Context) {
 		lastCollectedAt = time.Now()
 		if window.recordReport(sequence, len(statusUpdates)+volumes.NewCount); isDue || len(statusUpdates)+volumes.NewCount > 0 {
 			report := &statepb.Report{Sequence: sequence, StatusUpdates: statusUpdates, VolumeUpdates: volumes.Updates, Height: committed.Checkpoint.Height}
+			report.IsStatusIncomplete = r.Witness.IsStatusIncomplete(volumes.Remainder)
 			if !committed.State.IsBelowLevel3() {
 				report.RoundTripsUs = r.Replica.ListRoundTrips(status.Trust.Current().Epoch())
 			}

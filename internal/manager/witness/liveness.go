@@ -33,6 +33,10 @@ func (w *Witness) ScanWorkers(committed *state.State, now time.Time) (isOverload
 	if now.Sub(w.scannedAt) > maxScanGap {
 		w.graceStartedAt = now
 	}
+	if height := committed.GetStatusWaitHeight(); height != w.statusWait.height {
+		w.statusWait = statusWait{height: height, observedAt: now}
+	}
+	hasHeardAllWorkers := w.statusWait.height != 0
 	var result Liveness
 	workers, servingMask, lateCount := committed.Fleet(), committed.GetServingManagerMask(), 0
 	backlog := conditionBacklog{ofRemovedWorkers: w.listStopConditions(workers)}
@@ -54,6 +58,7 @@ func (w *Witness) ScanWorkers(committed *state.State, now time.Time) (isOverload
 		if observed.hasLateReply && lastSeenAge < overloadHeartbeatTimeout {
 			lateCount++
 		}
+		hasHeardAllWorkers = hasHeardAllWorkers && (workers.IsWorkerDown(index) || observed.lastSeenAt.After(w.statusWait.observedAt))
 		timeout := w.overload.getHeartbeatTimeout(observed, now)
 		if workers.IsWorkerDown(index) {
 			if lastSeenAge <= recentHeartbeatAge && permitsLease(observed.unresponsiveManagers) && len(result.ResponsiveWorkers) < validity.MaxReportWorkers {
@@ -79,6 +84,7 @@ func (w *Witness) ScanWorkers(committed *state.State, now time.Time) (isOverload
 	}
 	result.Conditions = backlog.selectConditions(committed)
 	w.scannedAt, w.liveness, w.conditions = now, result, backlog
+	w.statusWait.hasHeardAllWorkers = hasHeardAllWorkers
 	if len(w.observations) > workers.CountWorkers() {
 		for key := range w.observations {
 			if _, found := workers.FindWorkerByKey(key); !found {

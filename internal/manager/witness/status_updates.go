@@ -59,6 +59,8 @@ type statusUpdateCollector struct {
 	remainingBytes int
 	isFull         bool
 	exitCount      int
+	// hasDeferredExits is set if MaxExits has kept a status update out of the report.
+	hasDeferredExits bool
 }
 
 // HasUnsettledWorkers reports whether CollectStatusUpdates or CollectVolumeUpdates may have something to return, now or after a further commit.
@@ -86,6 +88,7 @@ func (w *Witness) CollectStatusUpdates(draft Draft) []*statepb.TaskStatusUpdate 
 			collector.remainingBytes -= (statepb.MaxConditionBytes - statepb.Level4MaxConditionBytes) * conditionCount
 		}
 	}
+	hadHeardAllWorkers := w.statusWait.hasHeardAllWorkers
 	for remaining := len(w.queue); remaining > 0 && !collector.isFull; remaining-- {
 		observed := w.queue[0]
 		w.queue, observed.isQueued = w.queue[1:], false
@@ -94,6 +97,7 @@ func (w *Witness) CollectStatusUpdates(draft Draft) []*statepb.TaskStatusUpdate 
 		}
 		w.yieldMutex()
 	}
+	w.statusWait.recordCollection(draft, hadHeardAllWorkers && !collector.isFull && !collector.hasDeferredExits, w.reports)
 	if len(collector.references) > 0 {
 		w.reports = append(w.reports, sentReport{draft.Sequence, collector.references})
 	}
@@ -150,6 +154,7 @@ func (c *statusUpdateCollector) examineWorker(o *observation) (isFinished bool) 
 		mustWait = mustWait || c.isFull || c.exceedsExitLimit(o.statusUpdates[taskID].statusUpdate)
 		return !mustWait && c.examineStatusUpdate(o, taskID)
 	})
+	c.hasDeferredExits = c.hasDeferredExits || mustWait
 	return len(o.queuedTasks) == 0 && o.changeCounter <= committedCounter
 }
 

@@ -70,6 +70,7 @@ type Witness struct {
 	overload                  overload
 	liveness                  Liveness
 	conditions                conditionBacklog
+	statusWait                statusWait
 	// scanned is indexed by worker.
 	scanned []scannedWorker
 }

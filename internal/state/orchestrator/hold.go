@@ -229,6 +229,9 @@ func (c currentRolloutRules) stopRemotePredecessor(s *store.Service, t *store.Ta
 
 // canStopPredecessor repeats the checks with which the rollout took a slot, without counting that slot as unready.
 func (c *rolloutController) canStopPredecessor(s *store.Service, sl *store.Slot) bool {
+	if c.store.IsAwaitingStatus() {
+		return false
+	}
 	if c.volumes.endsDeadlock(s, sl.PredecessorID) {
 		return true
 	}

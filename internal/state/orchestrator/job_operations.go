@@ -20,6 +20,10 @@ func (o *Orchestrator) RunJob(commandID certificate.Hash, operation *api.RunJob)
 	if obstacle := explainRunObstacle(s); obstacle != "" {
 		return rejection.New(api.ResultCode_RESULT_CODE_CONFLICT, "job %q cannot start a run: %s", s.GetName(), obstacle)
 	}
+	if s.GetRunState() == api.JobRunState_JOB_RUN_STATE_RUNNING && (o.IsPaused() || o.store.IsAwaitingStatus()) && !o.store.IsBelowLevel6() {
+		return rejection.New(api.ResultCode_RESULT_CODE_CONFLICT, "job %q cannot start a run: run %d may have ended during a pause of orchestration "+
+			"or an outage; repeat the command once orchestration runs and the workers have reported", s.GetName(), s.Job.Status.GetLastRun().Number)
+	}
 	cause := o.acceptCommand(commandID)
 	s = o.store.EditService(s.GetIndex())
 	o.requestRun(s, &api.JobRun{CommandId: commandID[:]}, cause)

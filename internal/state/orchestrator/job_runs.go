@@ -29,13 +29,26 @@ const (
 // scheduleCause is shared by all runs, and never modified.
 var scheduleCause = &api.Cause{Kind: api.CauseKind_CAUSE_KIND_SCHEDULE}
 
+// getScheduleTimeMs returns the time up to which instants are due. Like an eviction, a run waits for the reports of three managers.
+func (o *Orchestrator) getScheduleTimeMs() int64 {
+	if o.store.IsBelowLevel6() {
+		return o.store.TimeMs
+	}
+	return o.store.TimeMs - o.reportLagMs
+}
+
+func (o *Orchestrator) findDueJob() (serviceIndex uint32, found bool) {
+	serviceIndex, found = o.store.FindDueJob(o.getScheduleTimeMs())
+	return serviceIndex, found && !o.store.IsAwaitingStatus()
+}
+
 func (o *Orchestrator) queueDueJobs() {
 	limit := idleJobCount
 	if o.work.commandCount > 0 || o.store.ClockMs < o.store.BusyUntilClockMs {
 		limit = busyJobCount
 	}
 	for range max(limit-o.store.Queues.Backlog.Len(), minJobCount) {
-		index, found := o.store.FindDueJob()
+		index, found := o.findDueJob()
 		if !found {
 			return
 		}
@@ -53,7 +66,7 @@ func (o *Orchestrator) advanceJob(s *store.Service) {
 	} else if s.GetRunState() == api.JobRunState_JOB_RUN_STATE_RUNNING && isOverdue() {
 		o.endRun(s, api.JobRunState_JOB_RUN_STATE_TIMED_OUT, describeTimeout(s), scheduleCause)
 	}
-	if dueAtMs := s.Job.Status.NextRunAtMs; dueAtMs != 0 && dueAtMs <= o.store.TimeMs && !o.store.IsRestoreTimeUnknown() {
+	if dueAtMs := s.Job.Status.NextRunAtMs; dueAtMs != 0 && dueAtMs <= o.getScheduleTimeMs() && !o.store.IsRestoreTimeUnknown() {
 		o.applyDueInstants(s)
 	}
 	if !s.IsBetweenRuns() {

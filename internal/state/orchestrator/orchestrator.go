@@ -134,7 +134,9 @@ func (o *Orchestrator) reconcileFleet() {
 	o.workers.advancePeerScan(nil)
 	o.workers.reconcileChangedWorkers()
 	o.workers.evictWorkers()
-	o.workers.rules.checkTimeouts()
+	if !o.store.IsAwaitingStatus() {
+		o.workers.rules.checkTimeouts()
+	}
 	o.volumes.advance()
 	o.rollouts.endHolds()
 	o.fireTimers()
@@ -148,9 +150,10 @@ func (o *Orchestrator) HasWork() bool {
 	if o.IsPaused() {
 		return false
 	}
+	_, jobDue := o.findDueJob()
 	_, timerDue := o.store.Queues.FindDueTimer(o.store.ClockMs)
 	return o.store.Queues.Backlog.Len() > 0 || len(o.store.WorkerSets.Unreconciled) > 0 || o.workers.findEvictableWorker() != nil || timerDue ||
-		o.store.Volumes.Scan.IsPending() || o.store.PeerScan != nil || o.volumes.hasWork() || o.hasCompleteClaim() || o.store.HasDueJob() ||
+		o.store.Volumes.Scan.IsPending() || o.store.PeerScan != nil || o.volumes.hasWork() || o.hasCompleteClaim() || jobDue ||
 		o.store.HasRouteScan()
 }
 

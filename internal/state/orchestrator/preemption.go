@@ -75,7 +75,7 @@ func (o *Orchestrator) advanceClaims() {
 			claim = claim.CloneVT()
 			o.reserveFreedResources(claim)
 		}
-		if len(claim.GetVictimIds()) == 0 {
+		if o.isClaimComplete(claim) {
 			complete = append(complete, claim)
 		} else {
 			claims = append(claims, claim)
@@ -89,7 +89,12 @@ func (o *Orchestrator) advanceClaims() {
 
 // hasCompleteClaim reports whether a claim waits only for the next block.
 func (o *Orchestrator) hasCompleteClaim() bool {
-	return slices.ContainsFunc(o.store.Priorities.Record.GetClaims(), func(claim *statepb.PreemptionClaim) bool { return len(claim.GetVictimIds()) == 0 })
+	return slices.ContainsFunc(o.store.Priorities.Record.GetClaims(), o.isClaimComplete)
+}
+
+// isClaimComplete reports whether the victims of claim have exited, and its service can have a turn to take their resources.
+func (o *Orchestrator) isClaimComplete(claim *statepb.PreemptionClaim) bool {
+	return len(claim.GetVictimIds()) == 0 && !o.store.IsAwaitingStatus()
 }
 
 func countUnassignedReplicas(s *store.Service) uint32 {
@@ -135,7 +140,7 @@ func (o *Orchestrator) isFutile(s *store.Service, claim *statepb.PreemptionClaim
 // advanceSweep continues the search for victims, after the block's services have been reconciled.
 func (o *Orchestrator) advanceSweep() {
 	priorities := &o.store.Priorities
-	if !priorities.HasPreemptors() || o.store.ClockMs < priorities.Record.GetResumeClockMs() || o.store.IsPreemptionSuspended() {
+	if !priorities.HasPreemptors() || o.store.ClockMs < priorities.Record.GetResumeClockMs() || o.store.IsPreemptionSuspended() || o.store.IsAwaitingStatus() {
 		return
 	}
 	p := preemption{Orchestrator: o, record: o.store.CopyPreemptionRecord(), limit: o.store.Block.Cost + o.work.budget.idlePreemption, claimedTasks: map[uint64]bool{}}

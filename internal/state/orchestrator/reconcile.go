@@ -89,6 +89,10 @@ func (o *Orchestrator) reconcileQueuedService(index uint32) {
 // Each step does nothing without budget, so no step runs before the earlier ones have finished.
 func (o *Orchestrator) reconcileService(s *store.Service, limit int) (finished bool) {
 	o.store.Queues.Dequeue(s)
+	if o.store.IsAwaitingStatus() && dependsOnStatus(s) {
+		o.postponeTurn(s)
+		return true
+	}
 	o.work.limit, o.store.Block.VolumeReadCost = limit, o.store.Block.Cost
 	if s.Job != nil {
 		o.advanceJob(s)

@@ -30,6 +30,9 @@ type StatusWait struct {
 	ReporterMask uint32
 }
 
+// IsAwaitingStatus reports whether a status wait has begun, and not ended.
+func (st *Store) IsAwaitingStatus() bool { return st.Recovery.StatusWait.Height != 0 }
+
 // IsRecovering reports whether the grace period after a shared outage is running.
 func (st *Store) IsRecovering() bool { return st.ClockMs < st.Recovery.EndClockMs }
 

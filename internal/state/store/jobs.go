@@ -56,16 +56,10 @@ func (st *Store) isFromBackup(taskID uint64) bool {
 	return GetTaskSequence(taskID) < st.Catalog.lastRestoreID
 }
 
-// FindDueJob returns the job that has needed a turn for the longest time.
-func (st *Store) FindDueJob() (serviceIndex uint32, found bool) {
+// FindDueJob returns the job that has needed a turn for the longest time, if it needs one by timeMs.
+func (st *Store) FindDueJob(timeMs int64) (serviceIndex uint32, found bool) {
 	key, _, found := st.Jobs.due.Min()
-	return GetServiceIndex(key), found && int64(key>>ServiceIndexBits) <= st.TimeMs && !st.IsRestoreTimeUnknown()
-}
-
-// HasDueJob reports whether FindDueJob finds one.
-func (st *Store) HasDueJob() bool {
-	_, found := st.FindDueJob()
-	return found
+	return GetServiceIndex(key), found && int64(key>>ServiceIndexBits) <= timeMs && !st.IsRestoreTimeUnknown()
 }
 
 // IndexJob updates the entry of s in the index of jobs. Every block does that for the services that it has written, so no

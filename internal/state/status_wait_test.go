@@ -1,0 +1,153 @@
+package state
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/internal/wire/statepb"
+)
+
+// interruptions run during, then let durationMs pass without status updates, and commit the first block afterwards.
+var interruptions = map[string]func(c *cluster, durationMs int64, during ...*api.Operation){
+	"pause": func(c *cluster, durationMs int64, during ...*api.Operation) {
+		c.applyOperations(append([]*api.Operation{pauseOperation}, during...)...)
+		c.advanceTime(durationMs)
+		c.applyOperations(resumeOperation)
+	},
+	"outage": func(c *cluster, durationMs int64, during ...*api.Operation) {
+		c.clockMs += durationMs
+		var commands []*Command
+		if len(during) > 0 {
+			commands = append(commands, c.openSession("root").buildCommand(during...))
+		}
+		c.executeBlock(c.buildReports(nil, 0, 1, 2, 3), commands...)
+	},
+}
+
+// reportIncompleteStatus lets signers report every 250 ms for durationMs that they lack the status of a worker.
+func (c *cluster) reportIncompleteStatus(durationMs int64, signers ...int) {
+	for range durationMs / 250 {
+		c.clockMs += 250
+		c.executeReports(&statepb.Report{IsStatusIncomplete: true}, signers...)
+	}
+}
+
+// advanceToNextInstant returns once the next instant of job has been applied.
+func (c *cluster) advanceToNextInstant(job string) {
+	c.advanceTime(c.getService(job).JobStatus.NextRunAtMs - c.clockMs + 249)
+}
+
+func TestRunThatCompletesDuringAnInterruptionSucceeds(t *testing.T) {
+	for name, interrupt := range interruptions {
+		for _, overlap := range []api.OverlapPolicy{api.OverlapPolicy_OVERLAP_POLICY_FORBID, api.OverlapPolicy_OVERLAP_POLICY_REPLACE} {
+			t.Run(name+"/"+overlap.String(), func(t *testing.T) {
+				c, job := newCluster(t), buildScheduledJob("backup", 40_000)
+				job.GetDeployService().Spec.Schedule.Overlap = overlap
+				c.applyOperations(buildAddWorker("w0"), job)
+				c.advanceToNextInstant("backup")
+				taskID := c.listTaskIDs(0)[0]
+				c.reportStatusUpdate(&statepb.TaskStatusUpdate{TaskId: taskID, Started: true}, 0, 1, 2)
+
+				interrupt(c, 42_000)
+				c.reportIncompleteStatus(2000, 0, 1, 2, 3)
+				c.state = reloadState(t, c.state)
+				require.False(t, c.state.HasWork())
+				c.expectResult("root", api.ResultCode_RESULT_CODE_CONFLICT, "run 1", buildRunJob("backup"))
+				c.reportStatusUpdate(&statepb.TaskStatusUpdate{TaskId: taskID, Started: true, Exited: true, Completed: true}, 0, 1, 2)
+				c.advanceTime(500)
+
+				status := c.getService("backup").JobStatus
+				require.Len(t, status.Runs, 2)
+				require.Equal(t, api.JobRunState_JOB_RUN_STATE_SUCCEEDED, status.Runs[0].State)
+				require.Equal(t, api.JobRunState_JOB_RUN_STATE_RUNNING, status.Runs[1].State)
+				require.Zero(t, status.SkippedCount)
+			})
+		}
+	}
+}
+
+func TestOnlyLiveTaskSurvivesACommandDuringAnInterruption(t *testing.T) {
+	deploy := buildDeploy("web", 2)
+	deploy.GetDeployService().Spec.Update = &api.UpdatePolicy{StopFirst: true}
+	update := deploy.CloneVT()
+	update.GetDeployService().Spec.Task.Command = []string{"second"}
+	for name, interrupt := range interruptions {
+		for kind, operation := range map[string]*api.Operation{"update": update, "scale-down": buildScale("web", 1)} {
+			t.Run(name+"/"+kind, func(t *testing.T) {
+				for crashedIndex := range uint32(2) {
+					c := newCluster(t)
+					c.applyOperations(buildAddWorker("w0"), buildAddWorker("w1"), deploy)
+					c.settleTasks()
+					c.advanceTime(10_000)
+					crashedID, liveID := c.listTaskIDs(crashedIndex)[0], c.listTaskIDs(1 - crashedIndex)[0]
+
+					interrupt(c, 10_000, operation)
+					c.reportIncompleteStatus(1000, 0, 1, 2, 3)
+					c.reportStatusUpdate(&statepb.TaskStatusUpdate{TaskId: crashedID, Exited: true, ExitCode: 1}, 0, 1, 2)
+					c.advanceTime(500)
+					require.Equal(t, []uint64{liveID}, c.listTaskIDs(1-crashedIndex))
+					c.settleTasks()
+					service := c.getService("web")
+					require.Equal(t, service.DesiredTasks, service.UpdatedTasks)
+				}
+			})
+		}
+	}
+}
+
+func TestStatusWaitEndsWithThreeLaterReports(t *testing.T) {
+	c := newClusterWithTasks(t)
+	earlier := c.buildReports(nil, 0, 1, 2, 3)
+	interruptions["pause"](c, 0)
+	c.executeBlock(earlier)
+	require.NotZero(t, c.state.GetStatusWaitHeight(), "after reports from before the wait")
+	c.advanceTime(1000, 0, 3)
+	require.NotZero(t, c.state.GetStatusWaitHeight(), "after the reports of two managers")
+
+	c.applyOperations(buildScale("web", 4))
+	require.Len(t, append(append(c.listTaskIDs(0), c.listTaskIDs(1)...), c.listTaskIDs(2)...), 4, "a scale-up does not wait")
+	c.reportIncompleteStatus(250, 2, 3)
+	c.advanceTime(250, 1)
+	require.Zero(t, c.state.GetStatusWaitHeight())
+}
+
+func TestStatusWaitHasADeadlineAndFailsNoRollout(t *testing.T) {
+	c, update := newClusterWithTasks(t), buildDeploy("web", 3)
+	spec := update.GetDeployService().Spec
+	spec.Task.Image, spec.Update = "other", &api.UpdatePolicy{ProgressDeadlineMs: 15_000}
+	interruptions["outage"](c, 10_000, update)
+	c.reportIncompleteStatus(19_750, 0, 1, 2, 3)
+	require.NotZero(t, c.state.GetStatusWaitHeight())
+	c.reportIncompleteStatus(1000, 0, 1, 2, 3)
+	require.Zero(t, c.state.GetStatusWaitHeight())
+	require.Equal(t, api.RolloutState_ROLLOUT_STATE_UPDATING, c.getService("web").RolloutState)
+}
+
+func TestFaultyManagerBeginsNoStatusWait(t *testing.T) {
+	c := newClusterWithTasks(t)
+	for _, clockOffsetMs := range []int64{hourMs, -hourMs, 0, 2 * hourMs} {
+		for range 40 {
+			c.advanceTime(250, 0, 1, 2)
+			require.Zero(t, c.state.GetStatusWaitHeight())
+		}
+		c.executeReports(&statepb.Report{ClockMs: c.clockMs + clockOffsetMs, IsStatusIncomplete: true}, 3)
+		require.Zero(t, c.state.GetStatusWaitHeight())
+	}
+}
+
+func TestTwoManagersAloneStartNoRun(t *testing.T) {
+	c, job := newCluster(t), buildScheduledJob("backup", 60_000)
+	job.GetDeployService().Spec.Schedule.StartDeadlineMs = 10_000
+	c.applyOperations(buildAddWorker("w0"), job)
+	c.advanceToNextInstant("backup")
+	c.advanceTime(59_000)
+	c.advanceTime(2000, 0, 1)
+	require.False(t, c.state.HasWork())
+	c.jumpTime(18_000)
+	c.advanceTime(500)
+	status := c.getService("backup").JobStatus
+	require.Len(t, status.Runs, 1)
+	require.EqualValues(t, 1, status.SkippedCount)
+}
