@@ -94,6 +94,18 @@ func (c *revisionController) findFirstInstant(schedule *api.JobSchedule) int64 {
 	return calendar.FindNext(schedule.Calendar, max(c.store.TimeMs, c.work.commandTimeMs))
 }
 
+// findInstantAfterChange returns the next instant of s, whose calendar changes to that of schedule. An instant before the command
+// stays due only if both calendars have it, as when a deploy merely renews the rules of the time zone.
+func (c currentRevisionRules) findInstantAfterChange(s *store.Service, schedule *api.JobSchedule) int64 {
+	if dueAtMs := s.Job.Status.NextRunAtMs; dueAtMs <= c.store.TimeMs {
+		instantMs, _ := calendar.FindLast(schedule.Calendar, dueAtMs, max(c.store.TimeMs, c.work.commandTimeMs))
+		if instantMs != 0 && calendar.FindNext(s.Config.Spec.GetSchedule().Calendar, instantMs-1) == instantMs {
+			return instantMs
+		}
+	}
+	return c.findFirstInstant(schedule)
+}
+
 // applySchedule completes next, the config that replaces that of s and has a schedule. Such a job has no rollouts, so it keeps
 // an earlier revision only for its running run.
 func (c *revisionController) applySchedule(s *store.Service, next *store.ServiceConfig, cause *api.Cause) {
@@ -103,9 +115,9 @@ func (c *revisionController) applySchedule(s *store.Service, next *store.Service
 		resetSlotProgress(c.store, s, next, cause)
 		return
 	}
-	if s.Job.Status.NextRunAtMs > c.store.TimeMs && !schedule.Calendar.EqualVT(s.Config.Spec.GetSchedule().Calendar) {
-		// An instant that is due waits for applyDueInstants, so that a deploy in the same block does not drop it.
-		editJob(s).Status.NextRunAtMs = c.findFirstInstant(schedule)
+	if s.Job.Status.NextRunAtMs != 0 && !schedule.Calendar.EqualVT(s.Config.Spec.GetSchedule().Calendar) {
+		instantMs := c.rules.findInstantAfterChange(s, schedule)
+		editJob(s).Status.NextRunAtMs = instantMs
 	}
 	if next.Fallback = nil; s.IsBetweenRuns() {
 		next.Retained, s.Scan = nil, store.Scan{}

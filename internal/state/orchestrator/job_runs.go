@@ -65,6 +65,8 @@ func (o *Orchestrator) advanceJob(s *store.Service) {
 		o.finishRun(s)
 	} else if s.GetRunState() == api.JobRunState_JOB_RUN_STATE_RUNNING && isOverdue() {
 		o.endRun(s, api.JobRunState_JOB_RUN_STATE_TIMED_OUT, describeTimeout(s), scheduleCause)
+	} else if deadlineAtMs := s.Job.StartDeadlineAtMs; deadlineAtMs != 0 && deadlineAtMs < o.store.TimeMs {
+		o.failLateRun(s)
 	}
 	if dueAtMs := s.Job.Status.NextRunAtMs; dueAtMs != 0 && dueAtMs <= o.getScheduleTimeMs() && !o.store.IsRestoreTimeUnknown() {
 		o.applyDueInstants(s)
@@ -83,6 +85,18 @@ func (o *Orchestrator) advanceJob(s *store.Service) {
 	if s.IsRunUnblocked() || s.GetRunState() == api.JobRunState_JOB_RUN_STATE_WAITING && isOverdue() {
 		o.startRun(s)
 	}
+}
+
+// failLateRun ends the active run of s, which has assigned no task by its start deadline.
+func (o *Orchestrator) failLateRun(s *store.Service) {
+	obstacle, exitDeadlineClockMs := "no task had been assigned", int64(0)
+	if s.GetRunState() == api.JobRunState_JOB_RUN_STATE_WAITING {
+		obstacle, exitDeadlineClockMs = "the previous run had not stopped", s.Job.DeadlineClockMs
+	}
+	deadline := stable.FormatDuration(s.Job.StartDeadlineAtMs - s.Job.Status.GetLastRun().ScheduledAtMs)
+	o.endRun(s, api.JobRunState_JOB_RUN_STATE_FAILED, "its start deadline of "+deadline+" has passed: "+obstacle, scheduleCause)
+	// The next run continues the wait for the exits. See requestRun.
+	s.Job.DeadlineClockMs = exitDeadlineClockMs
 }
 
 // endChangedRun ends the running run of a job without a schedule before a scale-down or a new task spec stops one of its tasks.
@@ -121,6 +135,9 @@ func (o *Orchestrator) applyDueInstants(s *store.Service) {
 		return
 	case obstacle == "":
 		o.requestRun(s, &api.JobRun{ScheduledAtMs: instantMs}, scheduleCause)
+		if !o.store.IsBelowLevel6() {
+			s.Job.StartDeadlineAtMs = instantMs + deadlineMs
+		}
 		return
 	}
 	s.Job.Status.SkippedCount++
@@ -162,6 +179,8 @@ func (o *Orchestrator) requestRun(s *store.Service, run *api.JobRun, cause *api.
 		o.endRun(s, api.JobRunState_JOB_RUN_STATE_REPLACED, fmt.Sprintf("run %d has replaced it", run.Number), cause)
 	case last.IsActive():
 		o.finishRun(s)
+	case s.Job.GetDeadlineClockMs() != 0 && !o.store.IsBelowLevel6():
+		deadlineClockMs = s.Job.DeadlineClockMs
 	}
 	job := editJob(s)
 	job.Status.Runs = append(slices.Clip(job.Status.Runs[max(0, len(job.Status.Runs)+1-store.MaxJobRuns):]), run)
@@ -228,7 +247,7 @@ func appendLastFailure(message string, s *store.Service) string {
 // endRun gives the active run of s its outcome.
 func (o *Orchestrator) endRun(s *store.Service, state api.JobRunState, message string, cause *api.Cause) {
 	job, run := editLastRun(s)
-	run.State, run.Message, run.EndedAtMs, job.DeadlineClockMs = state, message, o.store.TimeMs, 0
+	run.State, run.Message, run.EndedAtMs, job.DeadlineClockMs, job.StartDeadlineAtMs = state, message, o.store.TimeMs, 0, 0
 	if state == api.JobRunState_JOB_RUN_STATE_SUCCEEDED {
 		job.Status.LastSuccessAtMs = o.store.TimeMs
 		o.effects.emitEvent("job.succeeded", s.GetName(), fmt.Sprintf("run %d", run.Number))
@@ -266,6 +285,7 @@ func editJob(s *store.Service) *statepb.JobRecord {
 	job, status := s.Job, s.Job.GetStatus()
 	s.Job = &statepb.JobRecord{
 		Replicas: job.GetReplicas(), Cause: job.GetCause(), DeadlineClockMs: job.GetDeadlineClockMs(), InterruptedReplicas: job.GetInterruptedReplicas(),
+		StartDeadlineAtMs: job.GetStartDeadlineAtMs(),
 		Status: &api.JobStatus{
 			Runs: status.GetRuns(), NextRunAtMs: status.GetNextRunAtMs(), IsSuspended: status.GetIsSuspended(),
 			LastSuccessAtMs: status.GetLastSuccessAtMs(), SkippedCount: status.GetSkippedCount(),

@@ -20,3 +20,11 @@ func (c level5ReplicaRules) recordInterruption(s *store.Service, w *store.Worker
 		s.InterruptedReplicas++
 	}
 }
+
+// findInstantAfterChange keeps any due instant, from which applyDueInstants then searches the new calendar.
+func (c level5RevisionRules) findInstantAfterChange(s *store.Service, schedule *api.JobSchedule) int64 {
+	if dueAtMs := s.Job.Status.NextRunAtMs; dueAtMs <= c.store.TimeMs {
+		return dueAtMs
+	}
+	return c.findFirstInstant(schedule)
+}

@@ -102,6 +102,7 @@ type orchestratorRules interface {
 type currentRevisionRules struct{ *revisionController }
 
 type revisionRules interface {
+	findInstantAfterChange(s *store.Service, schedule *api.JobSchedule) int64
 	// New revisions.
 
 	makeRevision(number uint64, s *store.Service, nextSpec *api.ServiceSpec, cause *api.Cause) *api.Revision

@@ -116,6 +116,9 @@ func (c *taskController) dropPredecessor(s *store.Service, number uint32) {
 
 // startTask assigns a task of the slot's revision to a worker, and makes it the task of next, which it stores.
 func (c *taskController) startTask(s *store.Service, number uint32, next store.Slot, workerIndex uint32) {
+	if s.Job.GetStartDeadlineAtMs() != 0 {
+		editJob(s).StartDeadlineAtMs = 0
+	}
 	c.store.TaskSequence++
 	r := s.GetSlotRevision(&next)
 	t := &store.Task{

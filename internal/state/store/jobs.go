@@ -2,6 +2,7 @@ package store
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"github.com/quorate/quorate/api"
@@ -70,6 +71,8 @@ func (st *Store) IndexJob(s *Service) {
 	case s.Job == nil || s.QueuePosition != 0:
 	case s.IsRunFinished() || s.IsRunUnblocked():
 		dueAtMs = 1
+	case s.Job.StartDeadlineAtMs != 0:
+		dueAtMs = min(s.Job.StartDeadlineAtMs+1, cmp.Or(s.Job.Status.NextRunAtMs, math.MaxInt64))
 	default:
 		dueAtMs = s.Job.Status.NextRunAtMs
 	}
@@ -171,7 +174,8 @@ func (s *Service) CheckJob() error {
 	if s.Job != nil {
 		isMalformed = status == nil || s.Removed || len(status.Runs) > MaxJobRuns || s.Job.Replicas > MaxServiceReplicas ||
 			s.IsBetweenRuns() && s.Job.Replicas != 0 || (status.NextRunAtMs != 0) != (hasSchedule && !status.IsSuspended) ||
-			uint64(status.NextRunAtMs) >= 1<<(64-ServiceIndexBits)
+			uint64(status.NextRunAtMs) >= 1<<(64-ServiceIndexBits) ||
+			uint64(s.Job.StartDeadlineAtMs) >= 1<<(64-ServiceIndexBits)-1 || s.Job.StartDeadlineAtMs != 0 && !status.GetLastRun().IsActive()
 	}
 	if isMalformed {
 		return stable.Errorf("the job record of service %q is malformed", s.GetName())
