@@ -104,7 +104,7 @@ func (m *Manager) respondToRequest(ctx context.Context, client *clientStream, re
 func (m *Manager) authorizeRequest(key certificate.PublicKey, request *clientRequest) error {
 	committed := m.states.GetLatest().State
 	operator, found := committed.FindOperator(key)
-	if found && committed.IsKeyRecentlyExpired(key, m.config.Now().UnixMilli()) {
+	if operator.GetExpiresAtMs() != 0 && committed.IsKeyRecentlyExpired(key, m.config.Now().UnixMilli()) {
 		return fmt.Errorf("key %s has expired, and so %s", key, api.UnknownReaderReason)
 	}
 	needsAdministrator := request.KeyOffer || request.RaisePlan || request.isHandoverStep()
