@@ -51,15 +51,21 @@ func TestWaitingRunFailsAtItsStartDeadlineAndASilentWorkerBlocksNoRunForever(t *
 func TestChangedScheduleKeepsOnlyADueInstantOfBothCalendars(t *testing.T) {
 	const hour = uint32(hourMs)
 	// The instant of the earlier calendar is at 1:00, and the deploy at 1:40.
-	for intervalMs, expectedRunCount := range map[uint32]int{hour / 2: 0, 3 * hour / 2: 0, 2 * hour: 0, 50 * 60_000: 0, hour: 1} {
+	for _, test := range []struct {
+		intervalMs       uint32
+		expressionSuffix string
+		expectedRunCount int
+	}{{hour / 2, "", 0}, {3 * hour / 2, "", 0}, {2 * hour, "", 0}, {hour, " changed", 0}, {hour, "", 1}} {
 		c := newCluster(t)
 		c.jumpTime(30*24*hourMs - c.clockMs%(30*24*hourMs) + 1000)
 		earlier := buildScheduledJob("backup", 0)
 		earlier.GetDeployService().Spec.Schedule.Calendar = &api.Calendar{MinuteMask: 1, HourMask: 1 << 1, WeekdayMask: 1<<7 - 1, MonthMask: 1<<13 - 2}
 		c.applyOperations(buildAddWorker("w0"), earlier, pauseOperation)
 		c.jumpTime(100 * 60_000)
-		c.applyOperations(buildScheduledJob("backup", intervalMs), resumeOperation)
+		later := buildScheduledJob("backup", test.intervalMs)
+		later.GetDeployService().Spec.Schedule.Expression += test.expressionSuffix
+		c.applyOperations(later, resumeOperation)
 		c.advanceTime(1000)
-		require.Len(t, c.getService("backup").JobStatus.Runs, expectedRunCount, "with an interval of %d ms", intervalMs)
+		require.Len(t, c.getService("backup").JobStatus.Runs, test.expectedRunCount, "%+v", test)
 	}
 }

@@ -95,11 +95,12 @@ func (c *revisionController) findFirstInstant(schedule *api.JobSchedule) int64 {
 }
 
 // findInstantAfterChange returns the next instant of s, whose calendar changes to that of schedule. An instant before the command
-// stays due only if both calendars have it, as when a deploy merely renews the rules of the time zone.
+// stays due only if the expression is the same and both calendars have it, as when a deploy merely renews the rules of the time zone.
 func (c currentRevisionRules) findInstantAfterChange(s *store.Service, schedule *api.JobSchedule) int64 {
-	if dueAtMs := s.Job.Status.NextRunAtMs; dueAtMs <= c.store.TimeMs {
+	previous := s.Config.Spec.GetSchedule()
+	if dueAtMs := s.Job.Status.NextRunAtMs; dueAtMs <= c.store.TimeMs && schedule.Expression == previous.Expression {
 		instantMs, _ := calendar.FindLast(schedule.Calendar, dueAtMs, max(c.store.TimeMs, c.work.commandTimeMs))
-		if instantMs != 0 && calendar.FindNext(s.Config.Spec.GetSchedule().Calendar, instantMs-1) == instantMs {
+		if instantMs != 0 && calendar.FindNext(previous.Calendar, instantMs-1) == instantMs {
 			return instantMs
 		}
 	}
