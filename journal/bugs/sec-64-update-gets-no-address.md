@@ -8,6 +8,6 @@ Found by an independent tester of limits (a model).
 
 **Fix.** From feature level 6, `hasRoomBeside` requires a free address, so the slot stops its task first. At every level, an agent with a router fails a container that has no address and is not on the host's network.
 
-**Test.** `TestContainerWithoutAnAddressFailsOnAWorkerWithARouter`.
+**Tests.** `TestUpdateOnAFullSubnetStopsItsTaskBeforeItAssignsTheNext` and `TestContainerWithoutAnAddressFailsOnAWorkerWithARouter`.
 
 **Cost.** On such a worker, the pull is part of the update's downtime. Below level 6, the update fails.
