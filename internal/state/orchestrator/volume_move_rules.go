@@ -147,7 +147,7 @@ func (o currentMoveRules) suspendIfReady(move *statepb.MoveRecord, replicas []mo
 	case refusal != "":
 		move.Obstacle = "worker " + target.Spec.GetName() + " cannot take the tasks yet: " + refusal
 	default:
-		move.Obstacle = cmp.Or(o.explainUpdate(replicas), o.explainPreparation(move))
+		move.Obstacle = cmp.Or(o.explainUpdate(move, replicas), o.explainPreparation(move))
 	}
 	if hasConverged && move.Obstacle == "" {
 		waitClockMs := cmp.Or(previousJobWaitClockMs, max(o.store.ClockMs, 1))
@@ -162,16 +162,23 @@ func (o currentMoveRules) suspendIfReady(move *statepb.MoveRecord, replicas []mo
 	o.store.WriteMove(move)
 }
 
-// explainUpdate names one of replicas whose task is being replaced, or is about to be, or returns "". After a stop, its slot would continue with
-// a revision that may start on neither worker.
-func (o currentMoveRules) explainUpdate(replicas []movedReplica) string {
+// explainUpdate names a replica of move whose task is being replaced, or is about to be, or returns "". After a stop, its slot would continue with
+// a revision that may start on no worker.
+func (o currentMoveRules) explainUpdate(move *statepb.MoveRecord, replicas []movedReplica) string {
+	replicas = slices.Clip(replicas)
+	for _, id := range o.listMountingTasks(move) {
+		// If the slot's revision has dropped the moved instances, only its predecessor mounts them.
+		if t := o.store.FindTask(id); !t.IsStopping() && !o.tasks.mayFinishJob(t) {
+			replicas = append(replicas, movedReplica{serviceID: t.Template.ServiceID, slot: t.Slot})
+		}
+	}
 	for _, replica := range replicas {
 		s := o.store.FindService(replica.serviceID)
 		sl := s.GetSlot(replica.slot)
 		if sl == nil || sl.TaskID == 0 && sl.PredecessorID == 0 {
 			continue
 		}
-		if isRolloutRunning(s) && (s.Rollout.WaitsFor(sl) || !s.Config.IsCurrent(sl.Revision)) {
+		if isRolloutRunning(s) && (sl.PredecessorID != 0 || s.Rollout.WaitsFor(sl) || !s.Config.IsCurrent(sl.Revision)) {
 			return fmt.Sprintf("service %s is being updated; wait for that, or halt it with 'quorate service pause %[1]s'", s.GetName())
 		}
 		if sl.TaskID != 0 && (sl.PredecessorID != 0 || sl.AwaitedTaskID != 0) {

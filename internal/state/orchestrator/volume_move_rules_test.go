@@ -250,6 +250,17 @@ func TestCancelledMoveRestartsTheRevisionThatRanBesideAnUpdateWithoutRoom(t *tes
 	require.Equal(t, "worker-0", s.getSlotWorker("db"))
 }
 
+func TestMoveKeepsAReplicaRunningWhoseBlockedUpdateDropsTheVolume(t *testing.T) {
+	s, next := newMoveSimulation(t), makeMountingSpec("db", 1, `source: "other"`)
+	next.Task.CpuMillis = 100_000
+	taskID := s.getSlotTask("db", 1).ID
+	require.NoError(t, s.tryDeploy(next))
+	s.beginMove()
+	s.runMoves(20, nil)
+	require.True(t, s.fleet.store.FindTask(taskID).IsServing())
+	require.Contains(t, s.getDataInstance().Move.Message, "service db is being updated")
+}
+
 func TestMoveWaitsForARunningJobUntilItsDrainTimeout(t *testing.T) {
 	for _, completes := range []bool{true, false} {
 		s, job := newMoveSimulation(t), makeMountingSpec("backup", 1, readerText)
