@@ -22,6 +22,9 @@ A failed preparation cancels the move instead of being retried. The standby task
 The first idea was to give the standby task the slot's new revision, and to move during the update. A cancellation would then restart the new revision on a source whose pull hangs, or that has no room for it.
 Returning the slot to the old revision does not help while the rollout runs, because that replaces an unready task at once. So the move waits for a running rollout, and returns a slot to its running task only when the rollout has halted.
 
+The volume oracle found two gaps in that rule, in 10 of 20,000 histories of moves. A slot whose update drops the moved volume is not in the group, although its old task mounts the volume. And a rollout that has tolerated its failures
+completes, and drops the revision of the task that still runs. The move now waits for every slot with a predecessor that it cannot return to.
+
 A deploy can still replace a task between its restart and its readiness, as it can after any restart.
 
 ## The restart on the source

@@ -126,7 +126,9 @@ func (o currentMoveRules) reinstatePredecessors(move *statepb.MoveRecord) {
 	for _, id := range o.listMountingTasks(move) {
 		t := o.store.FindTask(id)
 		s := o.store.FindService(t.Template.ServiceID)
-		if sl := s.GetSlot(t.Slot); !t.IsStopping() && sl.TaskID == 0 && sl.PredecessorID == id && !isRolloutRunning(s) {
+		// A completed rollout has dropped the earlier revisions.
+		isHalted := !isRolloutRunning(s) && s.Config.ResolveRevision(t.Revision).Template.RunsLike(t.Template)
+		if sl := s.GetSlot(t.Slot); !t.IsStopping() && sl.TaskID == 0 && sl.PredecessorID == id && isHalted {
 			s = o.store.EditServiceOf(t)
 			o.store.WriteSlot(s, t.Slot, o.tasks.reinstate(sl))
 			if o.tasks.isOutdated(s, id) {
@@ -178,10 +180,10 @@ func (o currentMoveRules) explainUpdate(move *statepb.MoveRecord, replicas []mov
 		if sl == nil || sl.TaskID == 0 && sl.PredecessorID == 0 {
 			continue
 		}
-		if isRolloutRunning(s) && (sl.PredecessorID != 0 || s.Rollout.WaitsFor(sl) || !s.Config.IsCurrent(sl.Revision)) {
+		if isRolloutRunning(s) && (s.Rollout.WaitsFor(sl) || !s.Config.IsCurrent(sl.Revision)) {
 			return fmt.Sprintf("service %s is being updated; wait for that, or halt it with 'quorate service pause %[1]s'", s.GetName())
 		}
-		if sl.TaskID != 0 && (sl.PredecessorID != 0 || sl.AwaitedTaskID != 0) {
+		if sl.PredecessorID != 0 || sl.AwaitedTaskID != 0 {
 			return fmt.Sprintf("the task of %s.%d is being replaced: %s", s.GetName(), replica.slot, o.scheduler.ExplainSlot(s, replica.slot))
 		}
 	}
