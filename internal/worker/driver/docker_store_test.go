@@ -296,8 +296,10 @@ func TestDockerPruneKeepsAMigratedVolumeUntilItsDeletion(t *testing.T) {
 	pruneSystem()
 	f.expectFile(2)
 
+	// No worker has created the volume, so the deletion only ends the hold.
 	require.NoError(t, f.executeOrder(&statepb.CopyOrder{Deletes: true}))
-	require.False(t, lo.Must(f.GetTraits().Volumes.HasVolume(t.Context(), &api.Mount{Source: f.definition.Source})))
+	require.True(t, lo.Must(f.GetTraits().Volumes.HasVolume(t.Context(), &api.Mount{Source: f.definition.Source})))
+	require.Contains(t, f.pruneVolumes(), f.definition.Source)
 }
 
 func TestDockerReplacesTheHolderOfAStoresPreviousWorker(t *testing.T) {
