@@ -2,6 +2,10 @@
 //
 // All protocol logic is in packages consensus and node, which are deterministic. One event loop owns the node. Each
 // stream has a goroutine that decodes messages, verifies their signatures into a cache, and fills its peer's queue.
+//
+// Its tests meet the syncs of a real disk.
+//
+//test:disk
 package replica
 
 import (

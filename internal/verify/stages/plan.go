@@ -40,6 +40,8 @@ type runMode struct {
 	// isSingleThreaded avoids a crash of Go 1.26: all timers of a synctest bubble share one context of the race detector.
 	isSingleThreaded bool
 	isAlone          bool
+	// isOnDisk exempts a job on wall time from the scratchSpace.
+	isOnDisk bool
 }
 
 // job is one call of `go test`.
@@ -64,6 +66,7 @@ func (t test) listRunModes() (modes []runMode) {
 	if t.traits.usesWallTime() {
 		plain.stage, plain.isAlone = wallTimeStage, t.traits.has(runsAlone)
 		detected.stage, detected.isAlone = wallTimeStage, plain.isAlone
+		plain.isOnDisk, detected.isOnDisk = t.traits.has(usesDisk), t.traits.has(usesDisk)
 	}
 	if t.needsSmallLimits || t.traits.has(repeatsWithSmallLimits) {
 		small := plain

@@ -32,7 +32,7 @@ func runJobs(jobs []job, o options, coreCount int, results *results) {
 			go func() {
 				defer freeCores.Release(int64(planned.coreCount))
 				// `go vet` is a check of its own in .ci/run.
-				output, err := scratch.newCommand("go", planned.listTestArguments(o, "-json", "-vet=off")...).CombinedOutput()
+				output, err := lo.Ternary(planned.isOnDisk, scratchSpace{}, scratch).newCommand("go", planned.listTestArguments(o, "-json", "-vet=off")...).CombinedOutput()
 				results.recordJob(planned, o, output, err)
 			}()
 		}

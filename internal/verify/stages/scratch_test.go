@@ -44,3 +44,12 @@ func TestJobsRunOnTheDiskIfNoFileSystemCanBeCreated(t *testing.T) {
 	t.Setenv("PATH", programDirectory+":"+os.Getenv("PATH"))
 	require.Contains(t, runWallTimeJobs(t, "TestPlain", 1), diskWarning)
 }
+
+func TestJobWithTheDirectiveForTheDiskGetsNoFileSystemInMemory(t *testing.T) {
+	temporaryDirectory := t.TempDir()
+	t.Setenv("TMPDIR", temporaryDirectory)
+	planned := test{module: sampleModule, packagePath: "sample", name: "TestOutcomeFileSystem", traits: usesSystem | omitsRaceDetector | directives["//test:disk"]}
+	collected := newResults(new(strings.Builder), true)
+	runJobs(planJobs([]test{planned}, nil, 1), options{testFlags: []string{"-count=1"}}, 1, collected)
+	require.DirExists(t, temporaryDirectory+"/created-by-each-job")
+}

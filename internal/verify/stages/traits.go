@@ -30,6 +30,7 @@ const (
 	repeatsWithoutRaceDetector
 	repeatsWithSmallLimits
 	runsAlone
+	usesDisk
 )
 
 // directives maps each directive to its trait. It stands in the doc comment of a function or of a package. The latter
@@ -41,6 +42,7 @@ var directives = map[string]traits{
 	"//test:alsonorace":    repeatsWithoutRaceDetector,
 	"//test:smalllimits":   repeatsWithSmallLimits,
 	"//test:alone":         runsAlone,
+	"//test:disk":          usesDisk,
 }
 
 // The patterns match the full name of a function, such as "(*net.Dialer).DialContext".
