@@ -19,7 +19,7 @@ func TestPendingRunStartsNoTaskAfterItsStartDeadline(t *testing.T) {
 	for delayMs, expectedState := range map[int64]api.JobRunState{9000: api.JobRunState_JOB_RUN_STATE_RUNNING, 11_000: api.JobRunState_JOB_RUN_STATE_FAILED} {
 		c := newCluster(t)
 		c.applyOperations(buildJobWithStartDeadline())
-		c.advanceToNextInstant("backup")
+		c.advanceToNextInstant()
 		c.state = reloadState(t, c.state)
 		c.advanceTime(delayMs)
 		c.applyOperations(buildAddWorker("w0"))
@@ -34,17 +34,17 @@ func TestWaitingRunFailsAtItsStartDeadlineAndASilentWorkerBlocksNoRunForever(t *
 	c, job := newCluster(t), buildJobWithStartDeadline()
 	job.GetDeployService().Spec.Update = &api.UpdatePolicy{ProgressDeadlineMs: 90_000}
 	c.applyOperations(buildAddWorker("w0"), job)
-	c.advanceToNextInstant("backup")
+	c.advanceToNextInstant()
 	c.reportStatusUpdate(&statepb.TaskStatusUpdate{TaskId: c.listTaskIDs(0)[0], Started: true}, 0, 1, 2)
 	for range 2 {
-		c.advanceToNextInstant("backup")
+		c.advanceToNextInstant()
 		c.advanceTime(11_000)
 		c.state = reloadState(t, c.state)
 		run := c.getService("backup").JobStatus.GetLastRun()
 		require.Equal(t, "its start deadline of 10s has passed: the previous run had not stopped", run.Message)
 		require.Empty(t, c.listTaskIDs(0))
 	}
-	c.advanceToNextInstant("backup")
+	c.advanceToNextInstant()
 	require.Len(t, c.listTaskIDs(0), 1)
 }
 

@@ -34,9 +34,9 @@ func (c *cluster) reportIncompleteStatus(durationMs int64, signers ...int) {
 	}
 }
 
-// advanceToNextInstant returns once the next instant of job has been applied.
-func (c *cluster) advanceToNextInstant(job string) {
-	c.advanceTime(c.getService(job).JobStatus.NextRunAtMs - c.clockMs + 249)
+// advanceToNextInstant returns once the next instant of the job "backup" has been applied.
+func (c *cluster) advanceToNextInstant() {
+	c.advanceTime(c.getService("backup").JobStatus.NextRunAtMs - c.clockMs + 249)
 }
 
 func TestRunThatCompletesDuringAnInterruptionSucceeds(t *testing.T) {
@@ -46,7 +46,7 @@ func TestRunThatCompletesDuringAnInterruptionSucceeds(t *testing.T) {
 				c, job := newCluster(t), buildScheduledJob("backup", 40_000)
 				job.GetDeployService().Spec.Schedule.Overlap = overlap
 				c.applyOperations(buildAddWorker("w0"), job)
-				c.advanceToNextInstant("backup")
+				c.advanceToNextInstant()
 				taskID := c.listTaskIDs(0)[0]
 				c.reportStatusUpdate(&statepb.TaskStatusUpdate{TaskId: taskID, Started: true}, 0, 1, 2)
 
@@ -141,7 +141,7 @@ func TestTwoManagersAloneStartNoRun(t *testing.T) {
 	c, job := newCluster(t), buildScheduledJob("backup", 60_000)
 	job.GetDeployService().Spec.Schedule.StartDeadlineMs = 10_000
 	c.applyOperations(buildAddWorker("w0"), job)
-	c.advanceToNextInstant("backup")
+	c.advanceToNextInstant()
 	c.advanceTime(59_000)
 	c.advanceTime(2000, 0, 1)
 	require.False(t, c.state.HasWork())
@@ -150,4 +150,28 @@ func TestTwoManagersAloneStartNoRun(t *testing.T) {
 	status := c.getService("backup").JobStatus
 	require.Len(t, status.Runs, 1)
 	require.EqualValues(t, 1, status.SkippedCount)
+}
+
+func TestPreparedTaskStopsNoPredecessorDuringAStatusWait(t *testing.T) {
+	c, deploy := newCluster(t), buildDeploy("web", 2)
+	spec, worker := deploy.GetDeployService().Spec, buildAddWorker("w0")
+	spec.Update = &api.UpdatePolicy{StopFirst: true}
+	spec.Task.UnresolvedImage, spec.Task.Runtime = true, api.Runtime_RUNTIME_CONTAINER.Enum()
+	worker.GetAddWorker().Spec.Runtime = api.Runtime_RUNTIME_CONTAINER
+	c.applyOperations(worker, deploy)
+	c.settleTasks()
+	earlierIDs := c.listTaskIDs(0)
+	spec.Task.Image = "other"
+	c.applyOperations(deploy)
+	require.Len(t, c.listTaskIDs(0), 3, "with a held task")
+
+	interruptions["outage"](c, 10_000)
+	prepared := &statepb.TaskStatusUpdate{TaskId: c.listTaskIDs(0)[2], Prepared: true}
+	c.executeReports(&statepb.Report{StatusUpdates: []*statepb.TaskStatusUpdate{prepared}, IsStatusIncomplete: true}, 0, 1, 2)
+	require.Equal(t, earlierIDs, c.listTaskIDs(0))
+
+	c.advanceTime(500)
+	prepared.TaskId = c.listTaskIDs(0)[2]
+	c.reportStatusUpdate(prepared, 0, 1, 2)
+	require.Equal(t, []uint64{earlierIDs[1], prepared.TaskId}, c.listTaskIDs(0), "after the wait")
 }

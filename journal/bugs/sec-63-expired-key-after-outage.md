@@ -11,7 +11,7 @@ time refuses it. Requests of such an operator, such as a read or a backup, are r
 
 The check of deadlines subtracts the manager's clock lead, and the first manager to resume took the whole outage for its lead. It now has none. The check of expiries uses no lead at all.
 
-**Test.** `TestCommandOfAKeyThatExpiredDuringAnOutageIsNotProposed`, `TestManagerDetectsEachExpiryThatClusterTimeHasNotReached` and `TestFirstManagerToResumeAfterAnOutageHasNoClockLead`.
+**Test.** `TestCommandOfAKeyThatExpiredDuringAnOutageIsNotProposed`, `TestRequestOfAKeyThatExpiredDuringAnOutageIsRefused`, `TestManagerDetectsEachExpiryThatClusterTimeHasNotReached` and `TestFirstManagerToResumeAfterAnOutageHasNoClockLead`.
 
 **Cost.** A manager whose clock is ahead refuses a key early by that much, and may lose its term for it.
 

@@ -8,6 +8,6 @@ Found by an independent tester of orchestration (a model).
 
 **Fix.** From level 6, updates, scale-downs and drains get no turn during the [status wait](../status-wait.md), and a prepared task stops no predecessor.
 
-**Test.** `TestOnlyLiveTaskSurvivesACommandDuringAnInterruption`, `TestStatusWaitEndsWithThreeLaterReports`, `TestStatusWaitHasADeadlineAndFailsNoRollout` and `TestFaultyManagerBeginsNoStatusWait`.
+**Test.** `TestOnlyLiveTaskSurvivesACommandDuringAnInterruption`, `TestPreparedTaskStopsNoPredecessorDuringAStatusWait`, `TestStatusWaitEndsWithThreeLaterReports`, `TestStatusWaitHasADeadlineAndFailsNoRollout` and `TestFaultyManagerBeginsNoStatusWait`.
 
 **Cost.** These resume about 2.5 s later, and at most 20 s. A panic in such a turn now follows the resume instead of failing it, so the administrator has to pause again.

@@ -27,3 +27,10 @@ proposal and its commit, and its result cannot depend on when it commits, becaus
 
 **Independent check.** A second reader (a model) agrees with the remainder, which is [CLIENT-13](client-13-late-command.md) for an eviction. A further step that confirms the eviction
 only moves the case to that step. The worker was down for the whole delay, and its tasks run until their replacements are ready. [Services](../../docs/services.md#drains-and-lost-workers) states the limit.
+
+**With the status wait of level 6.** The [status wait](../status-wait.md) does not remove the remainder. It begins with the jump of cluster time, and the evicting block precedes that jump. A wait
+before every eviction, for three reports that are signed after the delay has ended, is the further step above. With the wait in place, the tester's script evicted no worker in 6 outages, which is too few to show a
+change at a rate of 1 in 9.
+
+The effect, unlike the event, could be undone: a worker that returns during the wait could get its slots back. That was not built. It needs the wait to postpone the stop of a predecessor whose replacement
+is ready, because the replacement starts as soon as the late block commits, and it cannot undo the failure of a job's replica.
