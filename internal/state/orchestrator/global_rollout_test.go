@@ -1,6 +1,7 @@
 package orchestrator
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/quorate/quorate/api"
@@ -64,7 +65,7 @@ func TestGlobalUpdateAwaitsNoPromotionBeforeACanaryHasRun(t *testing.T) {
 	s.requireSettledImages(awaitingPromotion, map[string]int{"v1": 2, "v2": 1})
 
 	// An eviction during the canary stage stops no task either.
-	changes := append(s.setWorkersDown(true, 0, 1, 2).TaskChanges, s.passEvictionDelay().TaskChanges...)
+	changes := slices.Concat(s.setWorkersDown(true, 0, 1, 2).TaskChanges, s.passEvictionDelay().TaskChanges)
 	s.requireChanges(append(changes, s.setWorkersDown(false, 0, 1, 2).TaskChanges...), 0, 0, 0)
 	s.requireSettledImages(awaitingPromotion, map[string]int{"v1": 2, "v2": 1})
 	s.promoteWeb()
