@@ -43,6 +43,10 @@ const (
 	passNormal
 )
 
+// workerCursorBits is the width of the worker's index in the cursor of passLow and passNormal. The bits above it hold an index
+// in the result of listRevisions.
+const workerCursorBits = 32
+
 // preemption is the work of one block.
 type preemption struct {
 	*Orchestrator
@@ -282,15 +286,8 @@ type pendingReplica struct {
 
 // listPendingReplicas returns the first replicas of s that may preempt on any worker, without as many as have claims.
 func (p *preemption) listPendingReplicas(s *store.Service, claims []*statepb.PreemptionClaim) (replicas []pendingReplica) {
-	skippedCount, remaining := 0, maxSampledSlots+len(claims)
-	for _, claim := range claims {
-		skippedCount += store.CountIf(claim.GetSlot() == 0)
-	}
-	addReplica := func(r *store.ParsedRevision) {
-		if skippedCount--; skippedCount < 0 {
-			replicas = append(replicas, pendingReplica{revision: r})
-		}
-	}
+	remaining := maxSampledSlots + len(claims)
+	addReplica := func(r *store.ParsedRevision) { replicas = append(replicas, pendingReplica{revision: r}) }
 	for key := range s.UnsteadySlots.Ascend(store.MakePhaseKey(store.PhaseUnplaced)) {
 		number := store.GetSlotNumber(key)
 		sl := s.GetSlot(number)
@@ -318,7 +315,35 @@ func (p *preemption) listPendingReplicas(s *store.Service, claims []*statepb.Pre
 	for range min(int(s.GetMissingCount()), maxSampledSlots+len(claims)) * store.CountIf(s.Blocked) {
 		addReplica(s.GetNewSlotRevision(p.store))
 	}
-	return replicas
+	return dropClaimedReplicas(s, replicas, claims)
+}
+
+// dropClaimedReplicas removes one of replicas for each claim without a slot: one of the claim's revision, or else the first.
+func dropClaimedReplicas(s *store.Service, replicas []pendingReplica, claims []*statepb.PreemptionClaim) []pendingReplica {
+	claimCounts, unmatchedCount := map[*store.ParsedRevision]int{}, 0
+	for _, claim := range claims {
+		if claim.GetSlot() == 0 {
+			unmatchedCount++
+			claimCounts[s.Config.ResolveRevision(claim.GetRevision())] += store.CountIf(claim.GetRevision() != 0)
+		}
+	}
+	replicas = slices.DeleteFunc(replicas, func(replica pendingReplica) bool {
+		isClaimed := claimCounts[replica.revision] > 0
+		claimCounts[replica.revision] -= store.CountIf(isClaimed)
+		unmatchedCount -= store.CountIf(isClaimed)
+		return isClaimed
+	})
+	return replicas[min(unmatchedCount, len(replicas)):]
+}
+
+// listRevisions returns the distinct revisions of replicas, in the order of their first replicas.
+func listRevisions(replicas []pendingReplica) (revisions []*store.ParsedRevision) {
+	for _, replica := range replicas {
+		if !slices.Contains(revisions, replica.revision) {
+			revisions = append(revisions, replica.revision)
+		}
+	}
+	return revisions
 }
 
 // isClaimed reports whether a replica of g has a claim.
@@ -336,11 +361,11 @@ func (p *preemption) isClaimed(g *store.VolumeGroup) bool {
 func (p *preemption) searchWorkers(s *store.Service, highestRank store.Rank) (isFinished bool) {
 	claims := p.listClaims(s)
 	replicas := p.listPendingReplicas(s, claims)
-	if len(replicas) == 0 {
+	revisions, revisionIndex := listRevisions(replicas), p.record.Cursor>>workerCursorBits
+	if revisionIndex >= uint64(len(revisions)) {
 		return true
 	}
-	// The replicas of other revisions follow in a later sweep, once these have claims.
-	r := replicas[0].revision
+	r := revisions[revisionIndex]
 	replicas = slices.DeleteFunc(replicas, func(replica pendingReplica) bool { return replica.revision != r })
 	search := workerSearch{
 		preemption: p, claimCounts: map[uint32]uint32{},
@@ -352,8 +377,10 @@ func (p *preemption) searchWorkers(s *store.Service, highestRank store.Rank) (is
 	nextIndex, isLast := search.planWorkers(uint32(p.record.Cursor))
 	for _, replica := range replicas {
 		if len(search.plans) == 0 {
-			p.record.Cursor = uint64(nextIndex)
-			return isLast
+			// A revision without victims must not keep the others from preempting.
+			hasNextRevision := isLast && revisionIndex+1 < uint64(len(revisions)) && !p.store.IsBelowLevel6()
+			p.record.Cursor = (revisionIndex+uint64(store.CountIf(hasNextRevision)))<<workerCursorBits | uint64(nextIndex)
+			return isLast && !hasNextRevision
 		}
 		if !p.mayPreempt() {
 			return false
@@ -424,6 +451,9 @@ func (search *workerSearch) applyBestPlan(slotNumber uint32) {
 func (p *preemption) applyPlan(request *scheduler.PreemptionRequest, plan scheduler.PreemptionPlan, slotNumber uint32) {
 	s, workerName := request.Service, p.store.Workers.Get(plan.WorkerIndex).Spec.GetName()
 	claim := &statepb.PreemptionClaim{ServiceId: s.ID, Slot: slotNumber, WorkerIndex: plan.WorkerIndex, ExpiryClockMs: p.store.ClockMs + store.PreemptionDelayMs}
+	if !p.store.IsBelowLevel6() {
+		claim.Revision = request.Revision.Number
+	}
 	demand := request.GetDemand()
 	if sl := s.GetSlot(slotNumber); slotNumber != 0 && sl.Reservation != nil {
 		demand = demand.Add(store.SlotReservation{ReservationRecord: sl.Reservation}.GetAmount(), -1)

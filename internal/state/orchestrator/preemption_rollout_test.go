@@ -41,3 +41,17 @@ func (s *simulation) passTimeWithoutUpdates(durationMs int64) (changes []TaskCha
 	}
 	return changes
 }
+
+func TestStalledUpdateDoesNotKeepOtherReplicasFromPreempting(t *testing.T) {
+	web := makePrioritySpec("web", priorityHigh, 1, 1)
+	s := newPrioritySimulation(t, 1, web, makePrioritySpec("batch", priorityLow, 3, 1))
+	web.Replicas, web.Update = nil, &api.UpdatePolicy{StartFirst: true}
+	web.Placement = &api.Placement{Constraints: []string{"node.labels.absent==true"}}
+	s.deployService(web)
+	s.requireVictims(10_000)
+	s.scaleService("web", 2)
+	// The victim does not exit during these sweeps, and its claim must count for the replica of the earlier revision.
+	s.requireChanges(s.passTimeWithoutUpdates(8000), 0, 1, api.CauseKind_CAUSE_KIND_PREEMPTION)
+	s.requireVictims(10_000)
+	s.requireRunningCounts(map[string]uint32{"web": 2, "batch": 2})
+}

@@ -416,6 +416,8 @@ type PreemptionClaim struct {
 	// The part of demand that the claim reserves on the worker.
 	Reserved      *ResourceAmount `protobuf:"bytes,6,opt,name=reserved,proto3" json:"reserved,omitempty"`
 	ExpiryClockMs int64           `protobuf:"varint,7,opt,name=expiry_clock_ms,json=expiryClockMs,proto3" json:"expiry_clock_ms,omitempty"`
+	// The revision of the replica. From feature level 6.
+	Revision      uint64 `protobuf:"varint,8,opt,name=revision,proto3" json:"revision,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -495,6 +497,13 @@ func (x *PreemptionClaim) GetReserved() *ResourceAmount {
 func (x *PreemptionClaim) GetExpiryClockMs() int64 {
 	if x != nil {
 		return x.ExpiryClockMs
+	}
+	return 0
+}
+
+func (x *PreemptionClaim) GetRevision() uint64 {
+	if x != nil {
+		return x.Revision
 	}
 	return 0
 }
@@ -2942,7 +2951,7 @@ const file_internal_wire_statepb_fleet_proto_rawDesc = "" +
 	"\x06cursor\x18\x03 \x01(\x04R\x06cursor\x12&\n" +
 	"\x0fresume_clock_ms\x18\x04 \x01(\x03R\rresumeClockMs\x12\"\n" +
 	"\rrate_clock_ms\x18\x05 \x01(\x03R\vrateClockMs\x123\n" +
-	"\x06claims\x18\x06 \x03(\v2\x1b.quorate.v1.PreemptionClaimR\x06claims\"\x9a\x02\n" +
+	"\x06claims\x18\x06 \x03(\v2\x1b.quorate.v1.PreemptionClaimR\x06claims\"\xb6\x02\n" +
 	"\x0fPreemptionClaim\x12\x1d\n" +
 	"\n" +
 	"service_id\x18\x01 \x01(\x04R\tserviceId\x12\x12\n" +
@@ -2952,7 +2961,8 @@ const file_internal_wire_statepb_fleet_proto_rawDesc = "" +
 	"victim_ids\x18\x04 \x03(\x04R\tvictimIds\x122\n" +
 	"\x06demand\x18\x05 \x01(\v2\x1a.quorate.v1.ResourceAmountR\x06demand\x126\n" +
 	"\breserved\x18\x06 \x01(\v2\x1a.quorate.v1.ResourceAmountR\breserved\x12&\n" +
-	"\x0fexpiry_clock_ms\x18\a \x01(\x03R\rexpiryClockMs\"b\n" +
+	"\x0fexpiry_clock_ms\x18\a \x01(\x03R\rexpiryClockMs\x12\x1a\n" +
+	"\brevision\x18\b \x01(\x04R\brevision\"b\n" +
 	"\x0eResourceAmount\x12\x1d\n" +
 	"\n" +
 	"cpu_millis\x18\x01 \x01(\rR\tcpuMillis\x12\x1d\n" +

@@ -108,6 +108,7 @@ func (m *PreemptionClaim) CloneVT() *PreemptionClaim {
 	r.Demand = m.Demand.CloneVT()
 	r.Reserved = m.Reserved.CloneVT()
 	r.ExpiryClockMs = m.ExpiryClockMs
+	r.Revision = m.Revision
 	if rhs := m.VictimIds; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -940,6 +941,9 @@ func (this *PreemptionClaim) EqualVT(that *PreemptionClaim) bool {
 		return false
 	}
 	if this.ExpiryClockMs != that.ExpiryClockMs {
+		return false
+	}
+	if this.Revision != that.Revision {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2338,6 +2342,11 @@ func (m *PreemptionClaim) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Revision != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Revision))
+		i--
+		dAtA[i] = 0x40
 	}
 	if m.ExpiryClockMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ExpiryClockMs))
@@ -4800,6 +4809,9 @@ func (m *PreemptionClaim) SizeVT() (n int) {
 	if m.ExpiryClockMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ExpiryClockMs))
 	}
+	if m.Revision != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Revision))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -6787,6 +6799,25 @@ func (m *PreemptionClaim) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ExpiryClockMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Revision", wireType)
+			}
+			m.Revision = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Revision |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
