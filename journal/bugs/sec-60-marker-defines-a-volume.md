@@ -8,7 +8,7 @@ Found by an independent tester with a faulty worker (a model), in release 0.5.0.
 
 **Cause.** The marker's definition became the volume's, and a mount was not compared with all of it.
 
-**Fix.** At level 6 a volume from a marker has the flag `is_reported`. A mount of it must state the same source, driver, options and `external`, so another worker gets
+**Fix.** At level 6 a volume from a marker has the flag `is_reported`. Its first mount must state the same source, driver, options and `external`, so another worker gets
 only what a deployer has stated.
 
 **Test.** `TestWorkerCannotChooseTheOptionsOfAnExternalMount`, `TestWorkerCannotChooseTheSourceOfAMount`.

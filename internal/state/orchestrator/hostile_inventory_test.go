@@ -61,6 +61,13 @@ func TestWorkerCannotChooseTheSourceOfAMount(t *testing.T) {
 	require.NoError(t, s.tryDeploy(makeMountingSpec("shop", 1, `source: "private" volume: "uploads"`)), "the remedy")
 }
 
+func TestVolumeFromAMarkerIsOrdinaryOnceAMountHasStatedIt(t *testing.T) {
+	s := newOnceRestoredSimulation(t)
+	s.reportFalseMarkers("other", makeFalseMarker(7, &api.VolumeDefinition{Name: "uploads", Source: "uploads", Stack: "shop"}, 1))
+	require.NoError(t, s.tryDeploy(makeMountingSpec("shop", 1, `source: "uploads"`)))
+	require.NoError(t, s.tryDeploy(makeMountingSpec("shop", 1, `source: "renamed" volume: "uploads"`)))
+}
+
 func TestWorkerCannotChooseTheOptionsOfAnExternalMount(t *testing.T) {
 	s := newOnceRestoredSimulation(t)
 	options := []*api.Label{{Key: "device", Value: "/srv/private"}, {Key: "o", Value: "bind"}}

@@ -371,8 +371,8 @@ func (a *volumeAdmission) registerVolume(changed changedService, b *store.Bindin
 	}
 	if v.IsReported && !selectsSameData(v.Definition, b.MakeDefinition(slot)) {
 		return rejectService(s, "volume %s is known only from a worker's marker, with the source %s, and the mount at %s differs from that in its source, "+
-			"driver, options or 'external'; if the marker is right, correct the mount, "+
-			"and otherwise remove the volume with 'quorate volume rm'", spec.Quote(v.GetName()), spec.Quote(v.Definition.Source), spec.Quote(b.Mount.GetTarget()))
+			"driver, options or 'external'; first deploy the service that has created the volume, "+
+			"or state the same in this mount; if the marker is false, 'quorate volume rm' deletes the volume and its data", spec.Quote(v.GetName()), spec.Quote(v.Definition.Source), spec.Quote(b.Mount.GetTarget()))
 	}
 	isUser := v.HasUser(s.ID, b.GetUserSlot(slot))
 	if isUser && len(v.Users) == 1 && (!b.IsWriter || v.HasWriter(s.ID)) {
@@ -384,7 +384,8 @@ func (a *volumeAdmission) registerVolume(changed changedService, b *store.Bindin
 		return nil
 	}
 	next := v.CloneRecord()
-	next.Users = nil
+	// A deployer has now stated the definition.
+	next.Users, next.IsReported = nil, false
 	for use := range a.store.ListUses(v, &a.cost) {
 		if count := len(next.Users); count == 0 || next.Users[count-1].ServiceId != use.Service.ID || next.Users[count-1].Slot != use.Slot {
 			next.Users = append(next.Users, &statepb.VolumeUser{ServiceId: use.Service.ID, Slot: use.Slot})

@@ -929,7 +929,7 @@ type VolumeRecord struct {
 	WriterServiceIds []uint64 `protobuf:"varint,3,rep,packed,name=writer_service_ids,json=writerServiceIds,proto3" json:"writer_service_ids,omitempty"`
 	// Includes every service of which a revision in use mounts the volume. An entry may outlast that use.
 	Users []*VolumeUser `protobuf:"bytes,4,rep,name=users,proto3" json:"users,omitempty"`
-	// The definition is from a marker, so only a worker attests it. From feature level 6.
+	// The definition is from a marker, and no mount has stated it since. From feature level 6.
 	IsReported    bool `protobuf:"varint,30,opt,name=is_reported,json=isReported,proto3" json:"is_reported,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
