@@ -135,7 +135,7 @@ func (a *Agent) retryFetches(now time.Time) {
 		}
 	}
 	for _, fetch := range a.listPendingFetches() {
-		if leaseError != nil || bits.OnesCount32(fetch.askedManagers) < certificate.Quorum {
+		if leaseError != nil || bits.OnesCount32(fetch.askedManagers) < certificate.Quorum || a.isInTransit(fetch, now) {
 			// An outage of the managers fails no task, and neither does the wait behind other secrets.
 			fetch.startedAt = now
 		}
@@ -157,6 +157,9 @@ func (a *Agent) receiveSecretReply(s *managerStream, reply *workerpb.SecretReply
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	fetch := s.finishShareRequest(reply.Id, time.Now())
+	if fetch != nil && len(reply.Share) > 0 {
+		s.shareRequests.progressAt = time.Now()
+	}
 	if fetch == nil || fetch.isDone {
 		return
 	}

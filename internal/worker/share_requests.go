@@ -3,6 +3,8 @@ package worker
 import (
 	"time"
 
+	"github.com/samber/lo"
+
 	"github.com/quorate/quorate/internal/wire/workerpb"
 )
 
@@ -14,6 +16,20 @@ type shareRequests struct {
 	byID map[uint64]*secretFetch
 	// sentAt has the outstanding ones.
 	sentAt map[uint64]time.Time
+	// progressAt is when the last requested share arrived.
+	progressAt time.Time
+}
+
+// isAdvancing reports whether the manager still delivers shares, so that an outstanding request may only be waiting for the link.
+func (r *shareRequests) isAdvancing(now time.Time) bool {
+	return now.Sub(r.progressAt) < secretReplyTimeout
+}
+
+// isInTransit reports whether the request of fetch is outstanding at two managers that are advancing, one of which is honest.
+func (a *Agent) isInTransit(fetch *secretFetch, now time.Time) bool {
+	return lo.CountBy(a.streams[:], func(s *managerStream) bool {
+		return s != nil && s.shareRequests.byID[fetch.id] != nil && s.shareRequests.isAdvancing(now)
+	}) >= 2
 }
 
 // requestShare queues a request, unless the manager has given its share, or the request is queued or outstanding.
@@ -56,8 +72,11 @@ func (s *managerStream) finishShareRequest(id uint64, now time.Time) *secretFetc
 	return fetch
 }
 
-// expireShareRequests gives up the requests that have had no reply for secretReplyTimeout.
+// expireShareRequests gives up the requests that have had no reply for secretReplyTimeout, once the manager no longer advances.
 func (s *managerStream) expireShareRequests(now time.Time) {
+	if s.shareRequests.isAdvancing(now) {
+		return
+	}
 	for id, sentAt := range s.shareRequests.sentAt {
 		if now.Sub(sentAt) >= secretReplyTimeout {
 			s.finishShareRequest(id, now)

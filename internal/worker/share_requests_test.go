@@ -16,8 +16,18 @@ import (
 
 // The managers reply to 8 requests a second, as they do for the largest secrets. All replies together take longer than secretTimeout.
 func TestManySecretsAreRequestedWithinTheManagersLimitAndDoNotTimeOut(t *testing.T) {
+	checkSlowSecretReplies(t, 5, 8, time.Second)
+}
+
+// The replies to the outstanding requests alone take longer than secretTimeout.
+func TestSecretsOnASlowLinkAreRequestedOnceAndDoNotTimeOut(t *testing.T) {
+	checkSlowSecretReplies(t, 1, 1, 2*time.Second)
+}
+
+// checkSlowSecretReplies lets each manager send replyCount replies in each interval.
+func checkSlowSecretReplies(t *testing.T, taskCount uint64, replyCount int, interval time.Duration) {
 	runWithCluster(t, func(t *testing.T, c *fakeCluster) {
-		const taskCount, secretsPerTask, repliesPerSecond = 5, 64, 8
+		const secretsPerTask = 64
 		var tasks []testTask
 		var replies [certificate.ManagerCount]map[string]*workerpb.SecretReply
 		for index := range replies {
@@ -42,20 +52,20 @@ func TestManySecretsAreRequestedWithinTheManagersLimitAndDoNotTimeOut(t *testing
 		c.commitTasks(tasks, 0, 1, 2, 3)
 
 		var answeredCounts [certificate.ManagerCount]int
-		for range taskCount * secretsPerTask / repliesPerSecond {
+		for range int(taskCount) * secretsPerTask / replyCount {
 			for index, manager := range c.managers {
 				requests := lo.Filter(c.listRequests(index), func(request *workerpb.WorkerRequest, _ int) bool { return request.Secret != nil })
 				outstanding := requests[answeredCounts[index]:]
 				require.LessOrEqual(t, len(outstanding), maxOutstandingSecrets)
-				for _, request := range outstanding[:min(len(outstanding), repliesPerSecond)] {
+				for _, request := range outstanding[:min(len(outstanding), replyCount)] {
 					reply := replies[index][request.Secret.Name].CloneVT()
 					reply.Id = request.Secret.Id
 					c.configure(func() { manager.send(&workerpb.WorkerResponse{Secret: reply}) })
 					answeredCounts[index]++
 				}
 			}
-			advanceClock(time.Second)
+			advanceClock(interval)
 		}
-		c.expectStarts(1, 2, 3, 4, 5)
+		c.expectStarts(lo.RangeFrom(uint64(1), int(taskCount))...)
 	})
 }
