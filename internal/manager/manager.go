@@ -216,6 +216,7 @@ func (m *Manager) createComponents() {
 
 // Run serves until ctx ends or the replica fails. It can be called once.
 func (m *Manager) Run(ctx context.Context) error {
+	m.witness.SuspendUnseenTimeouts(m.getHoldEnd())
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return m.level2Replay.runReplica(ctx, m.replica.Run) })
 	group.Go(func() error {
@@ -229,7 +230,7 @@ func (m *Manager) Run(ctx context.Context) error {
 		return nil
 	})
 	for _, loop := range []func(context.Context){
-		m.runReceiptLoop, m.runMaintenanceLoop, m.dispatcher.Run, m.reporter.Run, m.freshness.Run, m.backfiller.Run,
+		m.runReceiptLoop, m.runMaintenanceLoop, m.dispatcher.Run, m.reporter.Run, m.freshness.Run, m.backfiller.Run, m.updateConcentratorMarker,
 	} {
 		group.Go(func() error {
 			loop(ctx)
@@ -291,9 +292,6 @@ func (m *Manager) runMaintenanceLoop(ctx context.Context) {
 				}
 				if now.Sub(advancedAt) < maxCommitStall && now.After(nextScanAt) {
 					nextScanAt = now.Add(min(time.Duration(committed.State.Fleet().CountWorkers())*scanPausePerWorker, maxScanPause))
-					if m.dispatcher.MayHaveHeldWorkers() {
-						m.witness.RestartTimeouts(now)
-					}
 					if m.witness.ScanWorkers(committed.State, now) {
 						m.metrics.overloadedScans.Inc()
 					}

@@ -246,6 +246,7 @@ func (a *Agent) Run(parent context.Context) error {
 		},
 		Serve:          a.serveManager,
 		ListForwarders: a.listForwarders,
+		HasTasks:       len(records) > 0,
 		OnError: func(index int, err error) {
 			a.recordDialError(index, err)
 			a.checkKeyRefusals(ctx, index, err)

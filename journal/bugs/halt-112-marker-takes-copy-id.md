@@ -16,5 +16,5 @@ uses an [older one](../unreadable-snapshots.md).
 
 **What remains.** A snapshot that 0.5.0 has written in this state does not load by itself. The stale order is a part of the certified root, it is in no snapshot, and the
 worker chooses its 64-bit version, so the reader cannot search for it as it does for HALT-7. Accepting another root than the certified one would need the same
-exception for every block of the log, and was not built. A backup of that state has no root to match. At level 5, a worker that predicts an ID can
+exception for every block of the log, and was not built. A tester has restored a backup of that state, and has seen `node rm --force` of the faulty worker make the next snapshot readable. At level 5, a worker that predicts an ID can
 still get its marker reported just before the move begins.

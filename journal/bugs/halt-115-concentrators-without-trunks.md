@@ -8,8 +8,8 @@ Found by an independent tester of histories (a model), in release 0.5.0.
 
 **Cause.** A concentrator keeps its connections for 20 s, so that a restart of its manager costs no handshakes. The heartbeat timeout is 10 s, and ran meanwhile.
 
-**Fix.** A manager that loses a trunk suspends the timeouts of that trunk's workers for those 20 s, or until a heartbeat arrives. One that starts does so for all workers
-while a trunk is missing. A concentrator whose key is refused releases its workers at once. [Paths to a manager](../worker-paths.md) has the alternatives.
+**Fix.** A manager that loses a trunk suspends the timeouts of that trunk's workers for those 20 s, or until a heartbeat arrives. One that starts does so for the workers
+that it has not heard from ([HALT-123](halt-123-retired-concentrators-that-are-cut-off.md)). A concentrator whose key is refused releases its workers at once. [Paths to a manager](../worker-paths.md) has the alternatives.
 
 **Test.** `TestWorkerIsNotMarkedDownWhileThreeConcentratorsHoldItWithoutTrunks`, `TestRetiredConcentratorsReleaseTheirWorkersAtOnce`.
 

@@ -112,18 +112,24 @@ func TestWorkerOfASiteThatIsCutFromTwoOthersAsksTheRemainingOneToForward(t *test
 
 func TestWorkerIsNotMarkedDownWhileThreeConcentratorsHoldItWithoutTrunks(t *testing.T) {
 	t.Parallel()
-	for name, restartsManagers := range map[string]bool{"cut": false, "cut and restart": true} {
+	for name, test := range map[string]struct{ restartsManagers, retiresConcentrators bool }{
+		"cut": {}, "cut and restart": {true, false}, "cut and retire": {true, true},
+	} {
 		t.Run(name, func(t *testing.T) {
 			testcluster.RunOnVirtualTime(t, func(t *testing.T, start testcluster.StartFunc) {
 				var isCut atomic.Bool
 				c := start(testcluster.Options{Workers: 1, Concentrators: 1, WrapTrunks: func(managerIndex int, connection net.Conn) net.Conn {
 					return lo.Ternary[net.Conn](managerIndex > 0, cutConnection{connection, &isCut}, connection)
+				}, ConfigureManager: func(_ int, config *manager.Config) {
+					if test.retiresConcentrators && isCut.Load() {
+						config.Concentrators = nil
+					}
 				}})
 				time.Sleep(5 * time.Second)
 				isCut.Store(true)
 				defer isCut.Store(false)
 				for _, member := range c.Managers[1:] {
-					if restartsManagers {
+					if test.restartsManagers {
 						member.Start()
 						member.WaitUntilReady()
 					}

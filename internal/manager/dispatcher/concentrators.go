@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"slices"
 	"sync"
-	"time"
 
 	"github.com/samber/lo"
 
@@ -112,8 +111,3 @@ func (d *Dispatcher) IsDegraded() bool { return d.canUseConcentrators() && d.tru
 
 // CountMissingConcentrators returns the number of Config.Concentrators without an open trunk.
 func (d *Dispatcher) CountMissingConcentrators() int { return d.trunks.countMissing() }
-
-// MayHaveHeldWorkers reports whether a concentrator may still hold connections from before this manager's start, whose heartbeats it drops.
-func (d *Dispatcher) MayHaveHeldWorkers() bool {
-	return d.trunks.countMissing() > 0 && time.Since(d.trunks.createdAt) < link.MaxTrunkOutage
-}

@@ -14,14 +14,12 @@ type trunkRegistry struct {
 	trunks map[certificate.PublicKey]registeredTrunk
 	// expectedCount is the number of concentrators.
 	expectedCount int
-	// createdAt is constant.
-	createdAt time.Time
 	// The manager's start counts as the loss of all trunks.
 	addedAt, lostAt, refusedFallbackAt time.Time
 }
 
 func newTrunkRegistry(expectedCount int) *trunkRegistry {
-	return &trunkRegistry{trunks: map[certificate.PublicKey]registeredTrunk{}, expectedCount: expectedCount, createdAt: time.Now(), lostAt: time.Now()}
+	return &trunkRegistry{trunks: map[certificate.PublicKey]registeredTrunk{}, expectedCount: expectedCount, lostAt: time.Now()}
 }
 
 type registeredTrunk struct {

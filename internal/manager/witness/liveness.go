@@ -47,7 +47,9 @@ func (w *Witness) ScanWorkers(committed *state.State, now time.Time) (isOverload
 		}
 		observed := w.getScannedObservation(index, spec)
 		if observed.firstScanAt.IsZero() {
-			observed.firstScanAt = now
+			if observed.firstScanAt = now; observed.lastSeenAt.IsZero() && observed.suspendedUntil.IsZero() {
+				observed.suspendedUntil = w.unseenSuspendedUntil
+			}
 		}
 		// A manager that does not reach the cluster either is no fault of the worker. Otherwise a faulty manager could
 		// evict any worker, or exclude it from placement, by withholding its replies while an honest manager is down.
@@ -106,11 +108,11 @@ func (w *Witness) SuspendTimeout(key certificate.PublicKey, until time.Time) {
 	}
 }
 
-// RestartTimeouts starts the heartbeat timeouts of all workers again at now.
-func (w *Witness) RestartTimeouts(now time.Time) {
+// SuspendUnseenTimeouts is SuspendTimeout for every worker from which no heartbeat has arrived yet.
+func (w *Witness) SuspendUnseenTimeouts(until time.Time) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	w.graceStartedAt = now
+	w.unseenSuspendedUntil = until
 }
 
 // permitsLease reports whether a quorum remains without the managers in unresponsiveMask.

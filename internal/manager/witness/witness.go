@@ -67,6 +67,7 @@ type Witness struct {
 	rejoinedKeys map[certificate.PublicKey]certificate.PublicKey
 
 	scannedAt, graceStartedAt time.Time
+	unseenSuspendedUntil      time.Time
 	overload                  overload
 	liveness                  Liveness
 	conditions                conditionBacklog

@@ -36,6 +36,8 @@ type Config struct {
 	OnError func(index int, err error)
 	// ListForwarders returns the managers that may carry the connection to the unreachable manager target. Optional.
 	ListForwarders func(target int) []int
+	// HasTasks gives a restarted worker the short backoff of one that has had a stream, because the longer one would get it evicted.
+	HasTasks bool
 }
 
 // Maintain keeps one stream open to each manager of the current set. It returns after ctx has ended and every
@@ -46,7 +48,7 @@ func Maintain(ctx context.Context, config Config) {
 	}
 	var dialers [certificate.ManagerCount]dialer
 	for index := range dialers {
-		dialers[index] = dialer{config: &config, index: index, concentrators: newConcentratorList(config.Channel)}
+		dialers[index] = dialer{config: &config, index: index, hasConnected: config.HasTasks, concentrators: newConcentratorList(config.Channel)}
 	}
 	for trust := config.Trust; ; {
 		if trust = maintainEpoch(ctx, &dialers, trust); trust == nil || !saveTrust(ctx, &config, trust) {
@@ -107,7 +109,7 @@ type dialer struct {
 	// unreachableSince is zero, or the start of the failed dials since the last of forwardCount forwarded ones.
 	unreachableSince time.Time
 	forwardCount     int
-	// hasConnected is set by the first stream.
+	// hasConnected is set by the first stream, or by Config.HasTasks.
 	hasConnected bool
 	// isServerOverloaded is what limitBackoff has concluded from the last dial.
 	isServerOverloaded bool

@@ -155,7 +155,7 @@ func (s *pathSearch) greetOnPath(ctx context.Context, path handshake) error {
 	err := path.err
 	if err == nil {
 		sent := s.sent
-		sent.hasTriedConcentrators = path.concentrator == "" && s.concentrators.hasAddresses()
+		sent.hasTriedConcentrators = path.isForwarded || path.concentrator == "" && s.concentrators.hasAddresses()
 		err = sent.greetNewConnection(ctx, path.stream, s.config.Channel, s.manager)
 	}
 	if path.concentrator != "" && !hasReachedManager(err) {
