@@ -31,6 +31,7 @@ type fakeCluster struct {
 	reportsReadHeights bool
 	// ignoresSignsResult is set for managers of release 0.4.0.
 	ignoresSignsResult bool
+	featureLevel       uint32
 	t                  testing.TB
 	network            *linktest.Network
 
@@ -299,7 +300,7 @@ func (f *fakeCluster) evaluateQuery(encoded []byte, height uint64) *api.QueryRes
 	}
 	switch query.Kind {
 	case api.QueryKind_QUERY_KIND_CLUSTER:
-		result.Cluster = &api.ClusterInfo{Managers: f.epoch.Trust.Current().Set(), TimeMs: f.getTimeMs()}
+		result.Cluster = &api.ClusterInfo{Managers: f.epoch.Trust.Current().Set(), TimeMs: f.getTimeMs(), FeatureLevel: f.featureLevel}
 	case api.QueryKind_QUERY_KIND_COMMAND:
 		result.CommandResult = &api.Result{}
 		if batch := f.receipts[certificate.Hash(query.CommandId)]; batch == nil || result.CommandResult.UnmarshalVT(batch.Receipts[0].Result) != nil {

@@ -81,3 +81,31 @@ func TestAppliedCommandHasAReceiptAfterAllManagersHaveLostTheirs(t *testing.T) {
 		}
 	})
 }
+
+// Manager 0 is faulty and omits its signature, while the replies of manager 3 are lost.
+func TestOmittedResultSignatureDoesNotReplaceTheReceiptFromLevel5(t *testing.T) {
+	runFakeCluster(t, func(t *testing.T, f *fakeCluster) {
+		f.update(func() { f.featureLevel = signedResultsFeatureLevel })
+		dropReceipts := func(_ *api.ClientRequest, response *api.ClientResponse) bool {
+			if response.Receipts != nil {
+				id, _ := findCommandID(response.Receipts.Receipts[0])
+				response.Receipts, response.ExecutedCommands = nil, [][]byte{id[:]}
+			}
+			return true
+		}
+		f.setFilter(dropReceipts, 1, 2)
+		f.setFilter(func(request *api.ClientRequest, response *api.ClientResponse) bool {
+			response.ResultSignature = nil
+			return dropReceipts(request, response)
+		}, 0)
+		returnsAt := time.Now().Add(time.Minute)
+		f.setFilter(func(request *api.ClientRequest, response *api.ClientResponse) bool {
+			return time.Now().After(returnsAt) && dropReceipts(request, response)
+		}, 3)
+		outcome := f.dial().ScaleService(t.Context(), "web", 1)
+		require.NoError(t, outcome.Err)
+		require.NotNil(t, outcome.Receipt)
+		_, err := f.epoch.Trust.Current().VerifyReceipt(outcome.Receipt)
+		require.NoError(t, err)
+	})
+}
