@@ -39,14 +39,17 @@ func copyTunnel(tunnel *api.WorkerTunnel) *api.WorkerTunnel {
 	return &api.WorkerTunnel{PublicKey: tunnel.PublicKey, Port: tunnel.Port, SendsTaskNumbers: tunnel.SendsTaskNumbers, AppliedKind: tunnel.AppliedKind}
 }
 
-// applyConditions applies each condition that the recent reports of two managers hold.
+// applyConditions applies each condition that the recent reports of two managers hold. From feature level 6, it applies only the first
+// for each worker: two pairs of managers that hold different ones would otherwise change the worker twice in every block.
 func (c witnessController) applyConditions(reporters [certificate.ManagerCount]*statepb.Reporter) {
+	isApplied := map[string]bool{}
 	for index, first := range reporters {
 		for _, condition := range first.GetWorkerConditions() {
-			if slices.ContainsFunc(reporters[index+1:], func(second *statepb.Reporter) bool {
+			if !isApplied[string(condition.WorkerKey)] && slices.ContainsFunc(reporters[index+1:], func(second *statepb.Reporter) bool {
 				return slices.ContainsFunc(second.GetWorkerConditions(), condition.EqualVT)
 			}) {
 				c.orchestrator.SetWorkerCondition(condition)
+				isApplied[string(condition.WorkerKey)] = !c.IsBelowLevel6()
 			}
 		}
 	}

@@ -153,6 +153,9 @@ func (s currentRules) storeFleetEvents(effects orchestrator.Effects) {
 		if event := (&api.Event{Action: effect.Action, Target: effect.Target, Message: effect.Message}); isServiceEvent(event) {
 			s.getRules().storeEvents()
 			s.getRules().writeServiceEvent(eventClassWorkload, effect.Owner, event)
+		} else if effect.ReportingWorker != "" && !s.IsBelowLevel6() {
+			s.getRules().storeEvents()
+			s.getRules().writeServiceEvent(eventClassWorkload, workerOwnerPrefix+effect.ReportingWorker, event)
 		} else {
 			s.appendEvent(eventClassWorkload, event)
 		}

@@ -20,6 +20,8 @@ type Event struct {
 	Action, Target, Message string
 	// Owner is the operator that has deployed the service named Target, if there is one.
 	Owner string
+	// ReportingWorker is the name of the worker whose condition or volume update has caused the event, if one has.
+	ReportingWorker string
 }
 
 // effectRecorder collects the task changes and the events of the current block.

@@ -114,6 +114,7 @@ func (o *Orchestrator) ApplyVolumeUpdate(update *statepb.VolumeUpdate) {
 	if !o.store.NeedsVolumeUpdate(update) {
 		return
 	}
+	defer o.effects.attributeEvents(len(o.effects.events), update.WorkerIndex)
 	rules, c := objectRules{o}, o.store.Catalog.GetCopy(update.CopyId)
 	if update.RestoreId != 0 {
 		rules.applyInventoryUpdate(update)

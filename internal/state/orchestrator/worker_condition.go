@@ -18,6 +18,7 @@ func (o *Orchestrator) SetWorkerCondition(condition *statepb.WorkerCondition) {
 	if !found || !o.store.NeedsCondition(index, condition) {
 		return
 	}
+	defer o.effects.attributeEvents(len(o.effects.events), index)
 	w, hadOutgrownFullMesh := o.store.EditWorker(index), o.store.HasOutgrownFullMesh()
 	next, name := o.store.ApplyCondition(w, condition), w.Spec.GetName()
 	next.Relabeled = next.Relabeled || next.Spec != w.Spec
