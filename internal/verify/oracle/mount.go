@@ -163,6 +163,7 @@ func formatSpec(spec *api.ServiceSpec) string {
 	addWord(spec.Global, "global")
 	addWord(!spec.Global, "replicas=%d", spec.GetReplicas())
 	addWord(spec.Job, "job")
+	addWord(spec.Schedule != nil, "scheduled")
 	addWord(true, "%s", strings.Join(spec.Task.Command, " "))
 	addWord(spec.Task.CpuMillis > 0, "cpu=%d", spec.Task.CpuMillis)
 	addWord(len(spec.GetPlacement().GetConstraints()) > 0, "%v", spec.GetPlacement().GetConstraints())

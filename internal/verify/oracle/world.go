@@ -216,11 +216,18 @@ func (w *world) registerTask(m *machine, assigned *workerpb.AssignedTask) {
 		service := findFirst(w.services, func(service *api.ServiceInfo) bool { return service.Id == other.serviceID })
 		// An automatic rollback to 0 replicas can follow the assignment within one block.
 		isRollback := service.GetRolloutState() >= api.RolloutState_ROLLOUT_STATE_ROLLING_BACK
-		if !t.isFromLevel4 && (service == nil || !hasReplicas(service.Spec) && !isRollback) {
+		if !t.isFromLevel4 && (service == nil || !hasReplicas(service.Spec) && !isRollback && !w.continuesRun(service, other)) {
 			t.predecessors = append(t.predecessors, other)
 		}
 	}
 	w.tasks[t.id] = t
+}
+
+// continuesRun reports whether t belongs to a run of the scheduled job service that a change of the replica count does not stop.
+// Feature level 5 makes other writers wait for such a run.
+func (w *world) continuesRun(service *api.ServiceInfo, t *task) bool {
+	return !w.cluster.state.IsBelowLevel6() && t.spec.Job && service.Spec.Schedule != nil &&
+		service.JobStatus.GetLastRun().GetState() == api.JobRunState_JOB_RUN_STATE_RUNNING
 }
 
 // describeTask sets the service, the spec and the slot of t.
