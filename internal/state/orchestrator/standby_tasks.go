@@ -127,6 +127,20 @@ func (c *taskController) stopStandbyTask(t *store.Task) {
 	c.store.Block.Cost += taskChangeCost
 }
 
+// stopStandbyTasksOf stops the standby tasks of the removed service s. A move that has stopped its tasks would keep them until it ends.
+func (o objectRules) stopStandbyTasksOf(s *store.Service) {
+	if !s.HasStandbyTasks() {
+		return
+	}
+	for _, move := range o.store.Catalog.ListMoves() {
+		for _, t := range o.listStandbyTasks(move) {
+			if t.BelongsTo(s.ID) {
+				o.tasks.stopStandbyTask(t)
+			}
+		}
+	}
+}
+
 // applyStandbyUpdate applies statusUpdate to the standby task t. A failed preparation cancels the move.
 func (o objectRules) applyStandbyUpdate(t *store.Task, statusUpdate *statepb.TaskStatusUpdate) {
 	w := o.store.GetWorkerOf(t.ID)

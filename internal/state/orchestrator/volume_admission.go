@@ -737,4 +737,4 @@ func (objectRules) recordCreation(*store.Service, *api.Cause) {}
 
 func (objectRules) recordDesiredState(*store.Service, *api.Cause) {}
 
-func (objectRules) recordRemoval(*store.Service) {}
+func (o objectRules) recordRemoval(s *store.Service) { o.stopStandbyTasksOf(s) }

@@ -261,6 +261,19 @@ func TestMoveKeepsAReplicaRunningWhoseBlockedUpdateDropsTheVolume(t *testing.T) 
 	require.Contains(t, s.getDataInstance().Move.Message, "service db is being updated")
 }
 
+func TestMoveKeepsAReplicaRunningWhoseRevisionACompletedRolloutHasDropped(t *testing.T) {
+	s, next := newMoveSimulation(t), makeMountingSpec("db", 1, `source: "other"`)
+	next.Task.Image, next.Update = "missing", &api.UpdatePolicy{FailureAction: api.FailureAction_FAILURE_ACTION_CONTINUE}
+	taskID := s.getSlotTask("db", 1).ID
+	require.NoError(t, s.tryDeploy(next))
+	s.runUntil(1000, func() bool { return !s.fleet.store.LookUpService("db").Rollout.IsActive() })
+	require.Empty(t, s.fleet.store.LookUpService("db").Config.Retained)
+	s.beginMove()
+	s.runMoves(60, nil)
+	require.True(t, s.fleet.store.FindTask(taskID).IsServing())
+	require.Contains(t, s.getDataInstance().Move.Message, "the task of db.1 is being replaced")
+}
+
 func TestMoveWaitsForARunningJobUntilItsDrainTimeout(t *testing.T) {
 	for _, completes := range []bool{true, false} {
 		s, job := newMoveSimulation(t), makeMountingSpec("backup", 1, readerText)
@@ -353,6 +366,19 @@ func TestStandbyTasksEndWithTheirReplicaOrTheirTarget(t *testing.T) {
 		s.runFor(7)
 		require.Zero(t, s.fleet.store.Workers.Get(1).Tasks.Len(), name)
 		require.Zero(t, s.fleet.store.Workers.Get(1).Reserved, name)
+	}
+}
+
+func TestRemovedServiceDoesNotWaitForAMoveInAnyPhase(t *testing.T) {
+	for phase := range api.MovePhase_MOVE_PHASE_FINISHING + 1 {
+		s := newMoveSimulation(t)
+		s.beginMove()
+		s.advanceMove(phase)
+		s.removeNamedService("db")
+		s.runUntilSettled()
+		require.NotNil(t, s.getMove(), phase)
+		require.Zero(t, s.fleet.store.Services.Len(), phase)
+		require.Zero(t, s.fleet.store.Workers.Get(1).Reserved, phase)
 	}
 }
 

@@ -21,6 +21,9 @@ const (
 // IsStandby reports whether t is a standby task.
 func (t *Task) IsStandby() bool { return t.Standby != StandbyNone }
 
+// HasStandbyTasks reports whether s has a standby task, which may be stopping.
+func (s *Service) HasStandbyTasks() bool { return s.Tasks.standby > 0 }
+
 // NewStandbyTemplate returns template with a tmpfs in place of each volume, because the target has no copy yet.
 func NewStandbyTemplate(template *Template) *Template {
 	taskSpec := template.Spec.CloneVT()
