@@ -216,17 +216,17 @@ func (w *world) registerTask(m *machine, assigned *workerpb.AssignedTask) {
 		service := findFirst(w.services, func(service *api.ServiceInfo) bool { return service.Id == other.serviceID })
 		// An automatic rollback to 0 replicas can follow the assignment within one block.
 		isRollback := service.GetRolloutState() >= api.RolloutState_ROLLOUT_STATE_ROLLING_BACK
-		if !t.isFromLevel4 && (service == nil || !hasReplicas(service.Spec) && !isRollback && !w.continuesRun(service, other)) {
+		if !t.isFromLevel4 && (service == nil || !hasReplicas(service.Spec) && !isRollback && !w.mayJoinRun(t, other, service)) {
 			t.predecessors = append(t.predecessors, other)
 		}
 	}
 	w.tasks[t.id] = t
 }
 
-// continuesRun reports whether t belongs to a run of the scheduled job service that a change of the replica count does not stop.
-// Feature level 5 makes other writers wait for such a run.
-func (w *world) continuesRun(service *api.ServiceInfo, t *task) bool {
-	return !w.cluster.state.IsBelowLevel6() && t.spec.Job && service.Spec.Schedule != nil &&
+// mayJoinRun reports whether t may start beside other because that belongs to a run of the scheduled job service, which a change of
+// the replica count does not stop. At feature level 5, the tasks of other services wait for such a run.
+func (w *world) mayJoinRun(t, other *task, service *api.ServiceInfo) bool {
+	return (t.serviceID == service.Id || !w.cluster.state.IsBelowLevel6()) && other.spec.Job && service.Spec.Schedule != nil &&
 		service.JobStatus.GetLastRun().GetState() == api.JobRunState_JOB_RUN_STATE_RUNNING
 }
 
