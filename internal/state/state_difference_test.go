@@ -21,7 +21,7 @@ var transientFields = map[string]bool{
 	// Marks of copy-on-write.
 	"Store.owner": true, "Service.owner": true, "Worker.owner": true, "Worker.changedIn": true, "VolumeStore.owner": true, "VolumeCopy.owner": true,
 	// The work and the inputs of the last block.
-	"Store.Block": true, "Store.Log": true, "Orchestrator.reportLagMs": true, "workerController.reportLagMs": true,
+	"Store.Block": true, "Store.Log": true, "Orchestrator.scanCost": true, "Orchestrator.reportLagMs": true, "workerController.reportLagMs": true,
 	// Caches and hints, which only save work or shorten proofs.
 	"State.nextExpiryMs": true, "Store.nameHints": true, "Store.Satisfiable": true, "slotIDCache.entries": true, "Node.height": true,
 	// The revision of any present or past member of a wait group.
