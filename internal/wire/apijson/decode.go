@@ -154,7 +154,7 @@ func ParseScalar(field protoreflect.FieldDescriptor, text string) (protoreflect.
 		value = text
 	case protoreflect.BoolKind:
 		value, err = strconv.ParseBool(text)
-	case protoreflect.Uint32Kind:
+	case protoreflect.Uint32Kind, protoreflect.Fixed32Kind:
 		var number uint64
 		number, err = strconv.ParseUint(text, 10, 32)
 		value = uint32(number)
@@ -165,11 +165,11 @@ func ParseScalar(field protoreflect.FieldDescriptor, text string) (protoreflect.
 		if len(text) == 16 {
 			value, err = strconv.ParseUint(text, 16, 64)
 		}
-	case protoreflect.Int32Kind:
+	case protoreflect.Int32Kind, protoreflect.Sint32Kind:
 		var number int64
 		number, err = strconv.ParseInt(text, 10, 32)
 		value = int32(number)
-	case protoreflect.Int64Kind:
+	case protoreflect.Int64Kind, protoreflect.Sint64Kind:
 		value, err = strconv.ParseInt(text, 10, 64)
 	case protoreflect.BytesKind:
 		if expected = "hexadecimal digits"; isKeyField(field) {
