@@ -78,6 +78,11 @@ func compileFields(expression string, location *time.Location, now time.Time) (*
 		calendar.WeekdayMask = 0
 	} else if fields.Dom&wildcardBit != 0 {
 		calendar.DayMask = 0
+	} else if texts := strings.Fields(expression); strings.HasPrefix(texts[2], "*") || strings.HasPrefix(texts[4], "*") {
+		// Some versions of cron count "*/2" as a wildcard here, and others do not. A calendar cannot require both fields.
+		return nil, fmt.Errorf("the day %.16q with the weekday %.16q is ambiguous, because versions of cron require either one or both: "+
+			"to run if either matches, write the step with a range, such as 1-31/2 or 0-6/2; "+
+			"to require both, write * as the weekday and test the weekday in the job's command", texts[2], texts[4])
 	}
 	if location != time.UTC {
 		// The margin covers the start of the year in every zone, and a start deadline that reaches into the previous year.

@@ -57,6 +57,7 @@ func TestInvalidScheduleIsRejected(t *testing.T) {
 		{"0 0 30 2 *", "", "no date"}, {"0 0 31 4,6 *", "", "no date"}, {", * * * *", "", "no date"}, {"", "", "empty"}, {"* * * * * *", "", "exactly 5 fields"},
 		{"60 * * * *", "", "minute (0-59)"}, {"@reboot", "", "unrecognized"}, {"TZ=UTC", "", "--time-zone"}, {"CRON_TZ=UTC 0 2 * * *", "", "--time-zone"},
 		{"@every 9s", "", "at least 10 s"}, {"@every 10.5s", "", "whole seconds"}, {"@every -1h", "", "whole seconds"}, {"@every 2000h", "", "whole seconds"},
+		{"0 0 */10 * Thu", "", "ambiguous"}, {"0 3 1-7 * */7", "", "ambiguous"}, {"0 3 */2 * */2", "", "ambiguous"},
 		{"@every 1h", "Europe/Berlin", "no time zone"}, {"@daily", "Local", "unknown"}, {"@daily", "Mars/Olympus", "unknown"},
 	} {
 		_, err := compileCalendar(test[0], test[1])
@@ -84,7 +85,12 @@ func TestInstantsEqualThoseOfPackageCron(t *testing.T) {
 	}
 	for range 1000 {
 		timeZone := []string{"UTC", "Europe/Berlin", "America/New_York", "Australia/Sydney", "Asia/Kathmandu"}[random.IntN(5)]
-		expression := fmt.Sprintf("%s %d,23 %s %s %s", makeField(0, 59), 4+random.IntN(19), makeField(1, 28), makeField(1, 12), makeField(0, 6))
+		minute, hour, day, month, weekday := makeField(0, 59), 4+random.IntN(19), makeField(1, 28), makeField(1, 12), makeField(0, 6)
+		if day != "*" && weekday != "*" {
+			// Only the form with a range is unambiguous.
+			day, weekday = strings.Replace(day, "*", "1-31", 1), strings.Replace(weekday, "*", "0-6", 1)
+		}
+		expression := fmt.Sprintf("%s %d,23 %s %s %s", minute, hour, day, month, weekday)
 		compiled, err := compileCalendar(expression, timeZone)
 		require.NoError(t, err)
 		reference, err := cron.ParseStandard("TZ=" + timeZone + " " + expression)
