@@ -16,7 +16,8 @@ import (
 
 // PutSecret encrypts value, and stores it as the newest version of the secret name. No manager sees the value.
 // If the manager set changes before the command executes, PutSecret seals the value again for the new set.
-// It refuses a write that fails CheckSecretWrite.
+// It refuses a write that fails CheckSecretWrite. If labels has api.FingerprintLabel, that label gets the fingerprint of value,
+// so pass the current labels of a stack's secret: its next deploy then recognizes value.
 func (c *Client) PutSecret(ctx context.Context, name string, value []byte, mode api.WriteMode, labels []*api.Label) Outcome {
 	return c.PutSecretIf(ctx, nil, name, value, mode, labels)
 }
@@ -57,11 +58,18 @@ func (c *Client) SealSecret(name string, value []byte, mode api.WriteMode, label
 		return nil, fmt.Errorf("%w: secret %q has %d bytes, limit %d", ErrTooLarge, name, len(value), api.MaxSecretBytes)
 	}
 	trust := c.Trust()
-	payload, shares, err := secret.Seal(name, value, trust.Current(), trust.Genesis().RecoveryKey)
+	put := &api.PutSecret{Name: name, Mode: mode, Labels: slices.Clone(labels)}
+	var err error
+	if index := slices.IndexFunc(labels, func(label *api.Label) bool { return label.GetKey() == api.FingerprintLabel }); index >= 0 {
+		fingerprint := &api.Label{Key: api.FingerprintLabel}
+		put.Labels[index] = fingerprint
+		put.Payload, put.Shares, fingerprint.Value, err = secret.SealWithFingerprint(name, value, trust.Current(), trust.Genesis().RecoveryKey)
+	} else {
+		put.Payload, put.Shares, err = secret.Seal(name, value, trust.Current(), trust.Genesis().RecoveryKey)
+	}
 	if err != nil {
 		return nil, err
 	}
-	put := &api.PutSecret{Name: name, Mode: mode, Payload: payload, Shares: shares, Labels: labels}
 	return &api.Operation{Kind: &api.Operation_PutSecret{PutSecret: put}}, nil
 }
 

@@ -111,6 +111,11 @@ func TestUnchangedSecretIsRecognizedByAnotherKeyDespiteAFaultyManager(t *testing
 		require.Equal(t, unchanged, deployValue(ciPath, "first"))
 		require.Equal(t, updated, deployValue(ciPath, "second"))
 		require.Equal(t, unchanged, deployValue(cluster.AdminConfigPath, "second"))
+		rotatedPath := filepath.Join(directory, "rotated")
+		require.NoError(t, os.WriteFile(rotatedPath, []byte("rotated"), 0o600))
+		runCommand(t, cluster, 0, "--config", ciPath, "secret", "update", "--detach", "shop_password", rotatedPath)
+		require.Equal(t, unchanged, deployValue(cluster.AdminConfigPath, "rotated"))
+		require.Equal(t, updated, deployValue(cluster.AdminConfigPath, "second"))
 		// This write keeps the labels, whose fingerprints are then those of an earlier version.
 		require.NoError(t, cluster.Client.PutSecret(t.Context(), "shop_password", []byte("third"), api.WriteMode_WRITE_MODE_UPDATE, nil).Err)
 		require.Equal(t, updated, deployValue(cluster.AdminConfigPath, "second"))

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -86,14 +87,17 @@ func (w *secretWrite) readValues(a *app.App, arguments []string) error {
 func (w *secretWrite) execute(ctx context.Context, conn *app.Connection) (client.Outcome, error) {
 	labels, preconditions := make([][]*api.Label, len(w.names)), &api.Preconditions{}
 	for index, name := range w.names {
-		// A write without labels keeps the current ones.
-		if w.mode == api.WriteMode_WRITE_MODE_UPDATE && len(w.addedLabels) > 0 {
+		if w.mode == api.WriteMode_WRITE_MODE_UPDATE {
 			current, err := conn.GetSecret(ctx, name)
-			if err != nil {
+			// If the cluster rejects the query, its result for the command says why.
+			if err != nil && (len(w.addedLabels) > 0 || client.GetResultCode(err) == api.ResultCode_RESULT_CODE_UNSPECIFIED) {
 				return client.Outcome{}, err
 			}
-			preconditions.ExpectSecret(name, current)
-			labels[index] = current.Labels
+			// A write without labels keeps the current ones, including the fingerprint of the previous value.
+			if len(w.addedLabels) > 0 || needsNewFingerprint(current) {
+				preconditions.ExpectSecret(name, current)
+				labels[index] = current.Labels
+			}
 		}
 		for _, label := range w.addedLabels {
 			labels[index] = flagvalue.SetLabel(labels[index], label)
@@ -118,6 +122,13 @@ func (w *secretWrite) execute(ctx context.Context, conn *app.Connection) (client
 		}
 	}
 	return conn.ExecuteIf(ctx, preconditions, operations...)
+}
+
+// needsNewFingerprint reports whether a stack deploy compares its value with the secret current, which may be nil. A service's
+// registry secret is exempt: the cluster takes a write of it that has only Quorate's labels for one of --with-registry-auth, which
+// does not supersede the credentials of other registries.
+func needsNewFingerprint(current *api.SecretInfo) bool {
+	return api.GetLabel(current.GetLabels(), api.FingerprintLabel) != "" && !strings.HasSuffix(current.Name, api.RegistrySecretSuffix)
 }
 
 // listConsumers returns the services that use any of the secrets, each once.
