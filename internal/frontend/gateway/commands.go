@@ -103,12 +103,12 @@ func (g *gateway) suspendOperator(ctx context.Context, request *http.Request) (a
 	}
 	cluster, err := g.Client.GetCluster(ctx)
 	if err != nil {
-		return nil, err
+		return nil, newUnsentCommandError(err)
 	}
 	for {
 		result, _, err := g.Client.Read(ctx, &api.Query{Kind: api.QueryKind_QUERY_KIND_OPERATORS})
 		if err != nil {
-			return nil, err
+			return nil, newUnsentCommandError(err)
 		}
 		var operator *api.Operator
 		if index := slices.IndexFunc(result.Operators, func(other *api.Operator) bool { return other.Name == name }); index >= 0 {
@@ -194,6 +194,14 @@ func (e *commandError) Error() string { return e.outcome.Err.Error() }
 
 func (e *commandError) Unwrap() error { return e.outcome.Err }
 
+// newUnsentCommandError returns the outcome of a command that was not sent, because a read that prepares it has failed with err.
+func newUnsentCommandError(err error) error {
+	if client.GetResultCode(err) != api.ResultCode_RESULT_CODE_UNSPECIFIED {
+		return &commandError{client.Outcome{Status: client.StatusRejected, Err: err}}
+	}
+	return &commandError{client.Outcome{Status: client.StatusRefused, Err: err}}
+}
+
 func reportOutcome(outcome client.Outcome) (any, error) {
 	if outcome.Err != nil {
 		return nil, &commandError{outcome}
@@ -205,6 +213,9 @@ func describeOutcome(outcome client.Outcome) apijson.Object {
 	document := apijson.Object{"outcome": outcome.Status}
 	if outcome.Err != nil {
 		document["error"] = outcome.Err.Error()
+	}
+	if outcome.Status == client.StatusRejected && outcome.Result == nil {
+		document["code"] = apijson.FormatEnum(client.GetResultCode(outcome.Err))
 	}
 	if !outcome.CommandID.IsZero() {
 		document["command_id"] = outcome.CommandID

@@ -31,7 +31,7 @@ func (g *gateway) deployService(ctx context.Context, request *http.Request) (any
 	}
 	cluster, err := g.Client.GetCluster(ctx)
 	if err != nil {
-		return nil, &commandError{client.Outcome{Status: client.StatusRefused, Err: err}}
+		return nil, newUnsentCommandError(err)
 	}
 	if err := compose.CheckFeatureLevel(service, cluster); err != nil {
 		return nil, newBadRequest("%w", err)
@@ -71,7 +71,7 @@ func (g *gateway) resolveImage(ctx context.Context, service *api.ServiceSpec, cl
 	// A rejected read means that the service is new, or that the command will be rejected too.
 	current, readErr := g.Client.GetService(ctx, service.Name)
 	if readErr != nil && client.GetResultCode(readErr) == api.ResultCode_RESULT_CODE_UNSPECIFIED {
-		return nil, &commandError{client.Outcome{Status: client.StatusRefused, Err: readErr}}
+		return nil, newUnsentCommandError(readErr)
 	}
 	var pinner images.Pinner
 	if !service.Task.HasImageDigest() && !service.Task.UnresolvedImage {

@@ -334,6 +334,9 @@ func TestUnknownKeyIsForbiddenOnlyOnTheWordOfReadyManagers(t *testing.T) {
 	c := newCaller(t, Config{Client: dialUnknownKey(), Timeout: testcluster.Timeout})
 	c.send("GET", "/v1/services", "", 403)
 	expectMember(t, "refused", c.send("DELETE", "/v1/services/web", "", 403), "outcome")
+	expectMember(t, "refused", c.send("DELETE", "/v1/services/web?purge=true", "", 403), "outcome")
+	expectMember(t, "refused", c.send("POST", "/v1/services/web/restore", "", 403), "outcome")
+	expectMember(t, "refused", c.send("POST", "/v1/operators/ci/suspend", "", 403), "outcome")
 
 	// A manager that restarts alone cannot know which keys were added meanwhile.
 	for _, manager := range cluster.Managers {

@@ -78,7 +78,7 @@ func (g *gateway) restore(ctx context.Context, request *http.Request, planRestor
 	}
 	plan, err := planRestore(ctx, client.RestoreOptions{RunsJobs: runsJobs, AcceptsLosses: acceptsLosses}, request.PathValue("name"))
 	if err != nil {
-		return nil, err
+		return nil, newUnsentCommandError(err)
 	}
 	outcome := plan.Execute(func(operations []*api.Operation) client.Outcome { return g.executeOperation(ctx, nil, operations...) })
 	if outcome.Err != nil {
@@ -95,11 +95,13 @@ func (g *gateway) removeService(ctx context.Context, request *http.Request) (any
 	name := request.PathValue("name")
 	plan := client.PurgePlan{Operations: []*api.Operation{api.MakeServiceRemoval(name)}}
 	isPurge, err := parseBodilessSwitch(request, purgeParameter)
-	if isPurge {
-		plan, err = g.Client.PlanServicePurge(ctx, name)
-	}
 	if err != nil {
 		return nil, err
+	}
+	if isPurge {
+		if plan, err = g.Client.PlanServicePurge(ctx, name); err != nil {
+			return nil, newUnsentCommandError(err)
+		}
 	}
 	return reportOutcome(g.executeOperation(ctx, nil, plan.Operations...))
 }
