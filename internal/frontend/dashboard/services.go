@@ -64,9 +64,9 @@ func classifyService(service *api.ServiceInfo, nowMs int64) state {
 	case isShort && (hasFault || isOverdue && !isRolling):
 		return state{"degraded", "warning"}
 	case rollout == api.RolloutState_ROLLOUT_STATE_AWAITING_PROMOTION:
-		return state{"awaiting promotion", "accent"}
+		return state{"awaiting promotion", "warning"}
 	case rollout == api.RolloutState_ROLLOUT_STATE_PAUSED_BY_OPERATOR:
-		return state{"paused by operator", "accent"}
+		return state{"paused by operator", "warning"}
 	case rollout == api.RolloutState_ROLLOUT_STATE_ROLLING_BACK:
 		return state{"rolling back", "accent"}
 	case isRolling:
