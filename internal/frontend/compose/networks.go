@@ -2,7 +2,6 @@ package compose
 
 import (
 	"cmp"
-	"fmt"
 	"slices"
 
 	"github.com/compose-spec/compose-go/v2/types"
@@ -48,10 +47,10 @@ func (s *Stack) listMissingNetworks(services []*api.ServiceInfo, prefix string) 
 		switch {
 		case slices.ContainsFunc(services, func(service *api.ServiceInfo) bool { return isAttached(service.Spec, name) }):
 		case !spec.Scope{Prefix: prefix}.Covers(name):
-			problems = append(problems, fmt.Errorf("external network %q is outside this key's prefix %q, so the stack cannot join it: "+
+			problems = append(problems, newMismatchError("external network %q is outside this key's prefix %q, so the stack cannot join it: "+
 				"an administrator can run `quorate network share %[1]s --prefix %[2]s`", name, prefix))
 		default:
-			problems = append(problems, fmt.Errorf("external network %q does not exist, because no service that this key sees is attached to it: "+
+			problems = append(problems, newMismatchError("external network %q does not exist, because no service that this key sees is attached to it: "+
 				"correct its name or, to create it with this stack, declare it with `name: %[1]s` instead of `external`", name))
 		}
 	}

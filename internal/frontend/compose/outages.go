@@ -29,14 +29,6 @@ func SetAutoRebalance(service *api.ServiceSpec, isEnabled bool) {
 	}
 }
 
-// ExplainOfflineRestart returns a notice if service asks for offline restarts and cannot get them, or "".
-func ExplainOfflineRestart(service *api.ServiceSpec) string {
-	if exclusion := spec.FindOfflineRestartExclusion(service); exclusion != "" {
-		return "offline restarts have no effect with " + exclusion
-	}
-	return ""
-}
-
 // applyOutageSetting sets the key offline_restart or auto_rebalance, and ignores any other name.
 func applyOutageSetting(service *api.ServiceSpec, name, text string) error {
 	switch name {
@@ -58,7 +50,12 @@ func applyOutageSetting(service *api.ServiceSpec, name, text string) error {
 // readStackDefaults returns a spec with the settings of the top-level extensionKey. Its other keys may hold anchors.
 func (p *project) readStackDefaults(notices *noticeSet) (*api.ServiceSpec, error) {
 	defaults := &api.ServiceSpec{}
-	settings, _ := p.Extensions[extensionKey].(mapping)
+	settings, hasSettings := p.Extensions[extensionKey].(mapping)
+	if text, isText := p.Extensions[extensionKey].(string); isText && strings.Contains(text, "\u00a0") {
+		return nil, fmt.Errorf("%s: expected a mapping, and the value has a no-break space in place of a space", extensionKey)
+	} else if !hasSettings && p.Extensions[extensionKey] != nil {
+		return nil, fmt.Errorf("%s: expected a mapping; put other anchors under another key that starts with x-", extensionKey)
+	}
 	for _, name := range slices.Sorted(maps.Keys(settings)) {
 		var err error
 		_, isMapping := settings[name].(mapping)

@@ -116,7 +116,7 @@ func (s *Stack) PlanDeploy(current []*api.ServiceInfo, secrets []*api.SecretInfo
 	for _, desired := range s.Services {
 		existing := members[desired.Name]
 		if existing == nil && slices.ContainsFunc(current, func(other *api.ServiceInfo) bool { return other.GetSpec().GetName() == desired.Name }) {
-			return nil, fmt.Errorf("service %q exists and does not belong to stack %q: remove it, or rename the stack or its service", desired.Name, s.Name)
+			return nil, newMismatchError("service %q exists and does not belong to stack %q: remove it, or rename the stack or its service", desired.Name, s.Name)
 		}
 		plan.Preconditions.ExpectService(desired.Name, existing)
 		plan.addService(desired.CloneVT(), existing.GetSpec(), newestVersions)

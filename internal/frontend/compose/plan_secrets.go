@@ -144,7 +144,7 @@ func (s *Stack) planSecrets(plan *Plan, current []*api.SecretInfo, sealer Sealer
 		case isReleased(existing) && isUnchanged[index]:
 			// Nothing is written, so the secret stays without an owner.
 		case existing != nil && GetOwningStack(existing) != s.Name:
-			return nil, fmt.Errorf("secret %q exists and does not belong to stack %q: declare it with `external: true`, or remove it", declared.Name, s.Name)
+			return nil, newMismatchError("secret %q exists and does not belong to stack %q: declare it with `external: true`, or remove it", declared.Name, s.Name)
 		}
 		change := Change{Kind: KindSecret, Name: declared.Name, Action: ActionUnchanged}
 		if !isUnchanged[index] {

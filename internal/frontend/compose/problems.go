@@ -61,6 +61,13 @@ func (s *Stack) ListMissingObjects(current *api.QueryResult) (problems []error) 
 	return problems
 }
 
+// MismatchError says that valid stack files cannot be deployed, because the cluster lacks an object or gives it another owner.
+type MismatchError struct{ error }
+
+func newMismatchError(format string, arguments ...any) error {
+	return MismatchError{fmt.Errorf(format, arguments...)}
+}
+
 func newMissingSecretError(name string) error {
-	return fmt.Errorf("external secret %q does not exist: create it with `quorate secret create %[1]s FILE`", name)
+	return newMismatchError("external secret %q does not exist: create it with `quorate secret create %[1]s FILE`", name)
 }

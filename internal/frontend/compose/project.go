@@ -82,8 +82,8 @@ func moveExtensions(value any, keys []string, hasNames bool) (err error) {
 			err = cmp.Or(err, moveExtensions(parent[key], childKeys, !hasNames && slices.Contains(namedMappings, key)))
 			continue
 		}
-		if strings.EqualFold(key, extensionKey) && len(keys) > 0 && (key != extensionKey || !slices.ContainsFunc(extensionPaths, tree.NewPath(keys...).Matches)) {
-			return fmt.Errorf("%s: the key has an effect only as %s, directly in a service, an entry of its volumes or a top-level volume",
+		if strings.EqualFold(key, extensionKey) && (key != extensionKey || len(keys) > 0 && !slices.ContainsFunc(extensionPaths, tree.NewPath(keys...).Matches)) {
+			return fmt.Errorf("%s: the key has an effect only as %s, directly in a service, an entry of its volumes or a top-level volume, or at the top level",
 				formatKey(childKeys), extensionKey)
 		}
 		extensions[key] = parent[key]

@@ -42,7 +42,7 @@ func (c *serviceConverter) convertService(config types.ServiceConfig) *api.Servi
 	c.applyDeploy(service, config)
 	service.OfflineRestart, service.AutoRebalance = c.defaults.GetOfflineRestart(), c.defaults.AutoRebalance
 	c.applyExtension(service, config)
-	if notice := ExplainOfflineRestart(service); notice != "" {
+	for _, notice := range ListIneffectiveSettings(service) {
 		c.notices.add(notice, c.name)
 	}
 	notices, err := ApplySwarmRules(service, nil)

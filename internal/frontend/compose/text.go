@@ -80,6 +80,7 @@ var syntaxPitfalls = []struct {
 	{regexp.MustCompile("(?m)^```"), "is a Markdown fence"},
 	{regexp.MustCompile(`(?m)^ *\t`), "is indented with a tab, and YAML needs spaces"},
 	{regexp.MustCompile(`(?m)(^ *-?|:)\x{a0}`), "has a no-break space in place of a space"},
+	{regexp.MustCompile(`(?m)^[^#"'\n]*[:-] +(@|\*([^\w\n-]*[/,]| +[\d*]|$))`), "has a value that starts with * or @, which YAML accepts only in quotes"},
 }
 
 // explainSyntaxError adds the likely cause to the parser's error about content.

@@ -76,7 +76,7 @@ func (e *Editor) Apply(spec *api.ServiceSpec) error {
 	if err := compose.CompileSchedule(spec); err != nil {
 		return &app.ExitError{Code: app.ExitUsage, Err: err}
 	}
-	e.AddNotice(compose.ExplainOfflineRestart(spec))
+	e.AddNotice(compose.ListIneffectiveSettings(spec)...)
 	notices, err := compose.ApplySwarmRules(spec, current)
 	e.AddNotice(notices...)
 	return err

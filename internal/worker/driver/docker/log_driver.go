@@ -9,7 +9,8 @@ import (
 )
 
 // convertLogging returns the engine's settings for logging, which may be nil. They always rotate the files that ReadLog
-// depends on: those of a local driver, or else the engine's cache of what it sends to the driver.
+// depends on: those of a local driver, or else the engine's cache of what it sends to the driver. The engine accepts the limits of
+// that cache, but applies its defaults of five files of 20 MB.
 func convertLogging(logging *api.Logging) container.LogConfig {
 	if logging == nil {
 		logging = &api.Logging{Driver: "local"}

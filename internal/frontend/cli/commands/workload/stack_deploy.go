@@ -54,6 +54,9 @@ func newStackDeployCommand(a *app.App) *cobra.Command {
 		}
 		return a.WithConnection(func(ctx context.Context, conn *app.Connection, _ []string) error {
 			err := app.RetryAfterChange(func() error { return deployStack(ctx, conn, stack.Clone(), options) })
+			if _, isMismatch := errors.AsType[compose.MismatchError](err); isMismatch && options.dryRun {
+				err = &app.ExitError{Code: app.ExitRejected, Err: err}
+			}
 			if err != nil && options.dryRun && !client.IsTransient(err) || client.GetResultCode(err) == api.ResultCode_RESULT_CODE_PERMISSION_DENIED {
 				return addMissingObjects(ctx, conn, stack, err)
 			}
