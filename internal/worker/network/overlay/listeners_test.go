@@ -81,12 +81,16 @@ func TestClosedListenerOfTheEngineHoldsNoPort(t *testing.T) {
 			router.path.uplink.procDirectory = t.TempDir()
 			require.NoError(t, router.update(t.Context(), true))
 			require.False(t, router.path.uplink.served[port], "while the socket is open")
+			require.ErrorContains(t, router.path.uplink.conflict, "listens on a published port")
 
 			require.NoError(t, socket.Close())
 			router.RemoveTask(1)
 			router.path.uplink.checkedAt = time.Time{}
 			require.NoError(t, router.update(t.Context(), true))
 			require.Equal(t, isReleased, router.path.uplink.served[port])
+			if !isReleased {
+				require.ErrorContains(t, router.path.uplink.conflict, "held for its restart for 30s")
+			}
 		})
 	}
 }

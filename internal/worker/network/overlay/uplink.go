@@ -202,7 +202,7 @@ func (u *uplink) planPorts(plan *planner, hostPorts map[Port]*localTask) (confli
 	u.listeners.trackEngineListeners(now, u.site.hostTasks.isEnginePort)
 	u.listeners.saveFile(u.site.getPath(listenersFileName))
 	elements, served := elementMap{}, maps.Clone(u.requested)
-	var occupied []string
+	var occupied, held []string
 	for listener, state := range u.listeners {
 		if !u.requested[listener.port] {
 			continue
@@ -218,7 +218,11 @@ func (u *uplink) planPorts(plan *planner, hostPorts map[Port]*localTask) (confli
 		} else {
 			elements[nftables.Element{Set: "listeners", Key: listener.address.String() + " . " + listener.port.formatKey()}] = ""
 		}
-		if !listener.address.IsLoopback() {
+		switch {
+		case listener.address.IsLoopback():
+		case state.seenAt.Before(now):
+			held = append(held, listener.port.String())
+		default:
 			occupied = append(occupied, listener.port.String())
 		}
 	}
@@ -238,6 +242,13 @@ func (u *uplink) planPorts(plan *planner, hostPorts map[Port]*localTask) (confli
 		return fmt.Errorf(
 			"a process of this machine listens on a published port, which is not served here: %s",
 			joinValues(slices.Compact(occupied)),
+		)
+	}
+	if len(held) > 0 {
+		slices.Sort(held)
+		return fmt.Errorf(
+			"a process of this machine has closed a published port, which is held for its restart for %v, and not served here: %s",
+			listenerHoldTime, joinValues(slices.Compact(held)),
 		)
 	}
 	return conflict
