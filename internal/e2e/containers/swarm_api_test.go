@@ -105,15 +105,32 @@ func loseQuorumAndRestartAgent(cluster *testcluster.Cluster, m *machine, root st
 	})
 }
 
-func TestPrometheusScrapesEveryReplicaAlsoWithoutAQuorum(t *testing.T) {
-	t.Parallel()
+// startMonitoredMachines is startMachines with the images of docs/monitoring.md.
+func startMonitoredMachines(t *testing.T, count int) (*fixture, *testcluster.Cluster, []*machine) {
 	programs := []string{prerequisite.RequireProgram(t, "prometheus"), prerequisite.RequireProgram(t, "promtool")}
-	f, cluster, machines := startMachines(t, 2, testcluster.Options{})
+	f, cluster, machines := startMachines(t, count, testcluster.Options{})
 	f.pushHostPrograms("prom/prometheus:v2.42.0",
 		v1.Config{User: "65534", Cmd: []string{"--config.file=/etc/prometheus/prometheus.yml", "--storage.tsdb.path=/prometheus"}},
 		fstest.MapFS{"prometheus": {Mode: fs.ModeDir | 0o777}}, programs...)
 	// Each task then exports its ID as this metric.
 	f.pushImage("example/api:1", "task_id")
+	return f, cluster, machines
+}
+
+func TestPrometheusHasOneTargetForAReplicaWithAHostPort(t *testing.T) {
+	t.Parallel()
+	f, _, _ := startMonitoredMachines(t, 1)
+	f.runGuide("monitoring.md", "15s", "1s", "replicas: 3", "replicas: 1",
+		"    deploy:", "    ports: [{mode: host, published: 8081, target: 80}]\n    deploy:")
+	const query = "task exec monitoring_prometheus.1 -- promtool query instant http://localhost:9090 "
+	// Once one target has three samples, every other has one.
+	f.waitForOutput(query+"count_over_time(up[1m])>2", `service="shop_api"`)
+	f.expectSuccess(query+"count(up)", `=> 1 @`)
+}
+
+func TestPrometheusScrapesEveryReplicaAlsoWithoutAQuorum(t *testing.T) {
+	t.Parallel()
+	f, cluster, machines := startMonitoredMachines(t, 2)
 	f.expectFailure("service create --name spy --network monitoring --swarm-api REGISTRY/example/api:1", "grant add spy swarm-api")
 	command := f.runGuide("monitoring.md", "15s", "1s",
 		"replicas: 3", fmt.Sprint("replicas: ", *scrapedReplicaCount),
