@@ -8,6 +8,8 @@ import (
 	"github.com/google/go-containerregistry/pkg/v1/mutate"
 	"github.com/samber/lo"
 	"github.com/stretchr/testify/require"
+
+	"github.com/quorate/quorate/api"
 )
 
 func TestNewImageCannotHideTheFilesOfAnOuterMount(t *testing.T) {
@@ -39,6 +41,30 @@ func TestNewImageCannotHideTheFilesOfAnOuterMount(t *testing.T) {
 		if _, err := protectVolumes(t, service, current); test.isRefused {
 			require.ErrorIs(t, err, ErrAmbiguousVolume, name)
 			require.ErrorContains(t, err, "would hide the files", name)
+		} else {
+			require.NoError(t, err, name)
+		}
+	}
+}
+
+func TestImageOfAJobCannotHideTheFilesOfANewMount(t *testing.T) {
+	image := lo.Must(startRegistry(t).PushImage("db:1", lo.Must(mutate.Config(empty.Image, v1.Config{Volumes: map[string]struct{}{"/app/db": {}}}))))
+	parseJob := func(mounts string) *api.ServiceSpec { return parseService(image, `job: true task {container {`+mounts+`}}`) }
+	const named = `mounts {source: "data" target: "/app"}`
+	for name, test := range map[string]struct {
+		current, job *api.ServiceSpec
+		isRefused    bool
+	}{
+		"new job":         {job: parseJob(named), isRefused: true},
+		"added mount":     {current: parseJob(""), job: parseJob(named), isRefused: true},
+		"other volume":    {current: parseJob(`mounts {source: "other" target: "/app"}`), job: parseJob(named), isRefused: true},
+		"unchanged job":   {current: parseJob(named), job: parseJob(named)},
+		"other path":      {job: parseJob(`mounts {source: "data" target: "/backup"}`)},
+		"inner volume":    {job: parseJob(named + `mounts {source: "rows" target: "/app/db"}`)},
+		"disposable path": {job: parseJob(named + `mounts {target: "/app/db" scope: MOUNT_SCOPE_DISPOSABLE}`)},
+	} {
+		if _, err := protectVolumes(t, test.job, test.current); test.isRefused {
+			require.ErrorIs(t, err, ErrAmbiguousVolume, name)
 		} else {
 			require.NoError(t, err, name)
 		}
