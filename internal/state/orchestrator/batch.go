@@ -24,7 +24,7 @@ func (c *rolloutController) repairSlots(s *store.Service) {
 		}
 		r.Cursor = key + 1
 		if number := store.GetSlotNumber(key); needsRepair(s, s.GetSlot(number), store.GetKeyReadiness(key)&^store.ReadinessCovered) &&
-			c.mayTakeSlot(s, s.GetSlot(number)) {
+			c.mayTakeSlot(s, s.GetSlot(number)) && !c.isStoppedByMove(s, number) {
 			c.takeSlot(s, number)
 		}
 		c.store.Block.Cost += slotReadCost
@@ -74,7 +74,7 @@ func (c *rolloutController) fillBatches(s *store.Service) {
 			}
 			r.BatchRemaining, r.ProgressClockMs, r.FirstBatchMonitorMs = spec.GetBatchSize(s.GetRolloutPolicy()), c.store.ClockMs, 0
 		}
-		if c.stopsReadyTask(s, s.GetSlot(number)) && !c.canStopReadyTask(s, 0) {
+		if c.stopsReadyTask(s, s.GetSlot(number)) && !c.canStopReadyTask(s, 0) || c.isStoppedByMove(s, number) {
 			r.Cause = store.DeferCause(r.Cause)
 			return
 		}
@@ -107,14 +107,14 @@ func (c *rolloutController) findUnreadyOutdatedSlot(s *store.Service) uint32 {
 func (c *rolloutController) advanceCursor(s *store.Service) uint32 {
 	for r := &s.Rollout; c.work.hasBudget(); r.Cursor++ {
 		index, sl := s.Slots.Seek(uint32(r.Cursor))
-		if sl == nil || !mayHaveOutdatedSlots(s) && s.PhaseCounts[store.PhaseUnplaced] == 0 {
+		if sl == nil || !mayHaveOutdatedSlots(s) && s.PhaseCounts[store.PhaseUnplaced] == 0 && !c.mayHaveStoppedSlots(s) {
 			r.Stage, r.BatchRemaining, r.Cause = store.StageMonitoring, 0, store.DeferCause(r.Cause)
 			return 0
 		}
 		r.Cursor = uint64(index)
 		isKept := sl.IsEvicted() && keepsOutdatedEvictedTasks(c.store, s)
 		if !r.WaitsFor(sl) && !isKept && (c.needsNewTask(s, sl) || c.rules.hasOutdatedPredecessor(s, *sl) ||
-			sl.Phase == store.PhaseUnplaced && c.findWorkerForUpdate(s, index+1) != nil) {
+			sl.Phase == store.PhaseUnplaced && c.findWorkerForUpdate(s, index+1) != nil || !s.Config.IsCurrent(sl.Revision) && c.isStoppedByMove(s, index+1)) {
 			return index + 1
 		}
 		c.store.Block.Cost += 2 * slotReadCost

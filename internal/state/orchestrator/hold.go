@@ -25,10 +25,11 @@ func (c *rolloutController) pullsBeforeStop(s *store.Service, id uint64) bool {
 		// Nothing can replace the task before its worker returns.
 		return true
 	}
-	if t.IsServing() && c.scheduler.FindAffinity(r, t.Slot).AwaitsOthers() {
+	mayServe := t.IsServing() || c.isRestartingWithData(t)
+	if mayServe && c.scheduler.FindAffinity(r, t.Slot).AwaitsOthers() {
 		return !c.isInWaitCycle(t)
 	}
-	if !t.IsServing() || !r.Template.IsContainer {
+	if !mayServe || !r.Template.IsContainer {
 		return false
 	}
 	if !c.tasks.holdsSuccessor(s, id, r) {

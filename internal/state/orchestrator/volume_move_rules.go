@@ -120,15 +120,19 @@ func isRolloutRunning(s *store.Service) bool {
 	return s.Rollout.IsActive() && !s.Rollout.AwaitsOperator()
 }
 
-// reinstatePredecessors returns each slot of move whose halted update has found no worker to the revision of the task that still runs.
-// That revision then starts on the target, or on the source again.
+// reinstatePredecessors returns each slot of move whose update has halted, or has found no worker, to the revision of the task that still
+// runs. That revision then starts on the target, or on the source again, and a running rollout takes the slot after that.
 func (o currentMoveRules) reinstatePredecessors(move *statepb.MoveRecord) {
 	for _, id := range o.listMountingTasks(move) {
 		t := o.store.FindTask(id)
 		s := o.store.FindService(t.Template.ServiceID)
+		sl := s.GetSlot(t.Slot)
+		if t.IsStopping() || sl.TaskID != 0 || sl.PredecessorID != id {
+			continue
+		}
+		isBlocked := !isRolloutRunning(s) || sl.Phase == store.PhaseUnplaced && move.Progress.GetIsConverged()
 		// A completed rollout has dropped the earlier revisions.
-		isHalted := !isRolloutRunning(s) && s.Config.ResolveRevision(t.Revision).Template.RunsLike(t.Template)
-		if sl := s.GetSlot(t.Slot); !t.IsStopping() && sl.TaskID == 0 && sl.PredecessorID == id && isHalted {
+		if isBlocked && s.Config.ResolveRevision(t.Revision).Template.RunsLike(t.Template) {
 			s = o.store.EditServiceOf(t)
 			o.store.WriteSlot(s, t.Slot, o.tasks.reinstate(sl))
 			if o.tasks.isOutdated(s, id) {
@@ -164,7 +168,7 @@ func (o currentMoveRules) suspendIfReady(move *statepb.MoveRecord, replicas []mo
 	o.store.WriteMove(move)
 }
 
-// explainUpdate names a replica of move whose task is being replaced, or is about to be, or returns "". After a stop, its slot would continue with
+// explainUpdate names a replica of move whose task is being replaced, or returns "". After a stop, its slot would continue with
 // a revision that may start on no worker.
 func (o currentMoveRules) explainUpdate(move *statepb.MoveRecord, replicas []movedReplica) string {
 	replicas = slices.Clip(replicas)
@@ -180,7 +184,7 @@ func (o currentMoveRules) explainUpdate(move *statepb.MoveRecord, replicas []mov
 		if sl == nil || sl.TaskID == 0 && sl.PredecessorID == 0 {
 			continue
 		}
-		if isRolloutRunning(s) && (s.Rollout.WaitsFor(sl) || !s.Config.IsCurrent(sl.Revision)) {
+		if isRolloutRunning(s) && s.Rollout.WaitsFor(sl) {
 			return fmt.Sprintf("service %s is being updated; wait for that, or halt it with 'quorate service pause %[1]s'", s.GetName())
 		}
 		if sl.PredecessorID != 0 || sl.AwaitedTaskID != 0 {

@@ -21,16 +21,16 @@ func (s *simulation) checkStandbyTask(t *store.Task) {
 	}), "standby task %d is not held, or has no move", t.ID)
 }
 
-// classifyMovedStart reports whether the new task t mounts an instance that was moving around its block, and whether a move has
-// guaranteed it its worker.
+// classifyMovedStart reports whether the new task t is a replica on the source of a move of its instances around its block, and whether
+// a move has guaranteed it its worker. Neither holds for a job.
 func (s *simulation) classifyMovedStart(parent *Orchestrator, t *store.Task) (isMoving, isGuaranteed bool) {
-	if parent.store.IsBelowLevel6() {
+	if parent.store.IsBelowLevel6() || s.fleet.store.IsJobTask(t) {
 		return false, false
 	}
 	w := s.fleet.store.GetWorkerOf(t.ID)
 	for _, mount := range t.Volumes.ListMounts() {
 		before, after := parent.store.Catalog.FindMove(mount.InstanceKey), s.fleet.store.Catalog.FindMove(mount.InstanceKey)
-		isMoving = isMoving || before != nil || after != nil
+		isMoving = isMoving || before.GetSourceStoreId() == w.StoreID || after.GetSourceStoreId() == w.StoreID
 		isGuaranteed = isGuaranteed || before.GetSourceStoreId() == w.StoreID && after == nil
 	}
 	if owner := parent.store.FindService(t.Template.ServiceID); owner != nil && owner.GetSlot(t.Slot) != nil {
