@@ -11,6 +11,18 @@ import (
 	"github.com/quorate/quorate/internal/wire/statepb"
 )
 
+// selectRestoredSpec returns the spec for the tombstone of service. A restore adds all replicas at once and has no revision to roll
+// back to, so that is the spec of a replica that service would add now. If it is not the newest, unfinishedRevision is the number of that.
+func selectRestoredSpec(st *store.Store, service *store.Service) (_ *api.ServiceSpec, unfinishedRevision uint64) {
+	newest, working := service.Config.Spec, service.GetNewSlotRevision(st).Spec
+	if working == newest || newest.GetJob() || working.GetJob() || !store.ReplacesTasks(working, newest) {
+		return newest, 0
+	}
+	working = working.CloneVT()
+	working.Stack = newest.Stack
+	return working, service.Config.Number
+}
+
 // restoreService creates the service of row as it was, or else names what it would lack.
 func (s currentRules) restoreService(r *request, operation *api.DeployService, row *statepb.StoredTombstone) error {
 	// operation may have the constraints of its signer already.
@@ -75,6 +87,10 @@ func hasVirtualAddress(row *statepb.StoredTombstone) bool {
 
 // listMissing returns api.Tombstone.Missing for row, if findSecret returns the secrets at the time of its restore.
 func (s *State) listMissing(row *statepb.StoredTombstone, findSecret func(name string) *statepb.Secret) (missing []string) {
+	if row.UnfinishedRevision != 0 {
+		missing = append(missing, stable.Sprintf("its unfinished update to revision %d, in place of which all replicas would get the spec and the secret values from before it",
+			row.UnfinishedRevision))
+	}
 	for _, reference := range row.Service.GetTask().GetSecrets() {
 		switch stored := findSecret(reference.Name); {
 		case stored == nil:
@@ -84,7 +100,7 @@ func (s *State) listMissing(row *statepb.StoredTombstone, findSecret func(name s
 		}
 	}
 	lostVolumes := slices.Clone(row.LostNames)
-	if row.ServiceId == 0 && (row.Replicas > 0 || row.Service.GetGlobal()) {
+	if row.ServiceId == 0 {
 		// Feature level 5 has not recorded the removals of volumes.
 		for _, b := range store.ListBindings(row.Service) {
 			if name := b.GetVolumeName(1); s.getStore().Catalog.FindVolume(name) == nil && !slices.Contains(lostVolumes, name) {
@@ -93,7 +109,7 @@ func (s *State) listMissing(row *statepb.StoredTombstone, findSecret func(name s
 		}
 	}
 	for _, name := range lostVolumes {
-		missing = append(missing, stable.Sprintf("the data that 'volume rm' has removed from volume %q", name))
+		missing = append(missing, stable.Sprintf("the data that 'volume rm' or 'volume move --without-data' has removed from volume %q", name))
 	}
 	if len(row.LostNames) == maxLostVolumes {
 		missing = append(missing, "that of any further volume that has been removed")

@@ -1,6 +1,7 @@
 package state
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"strconv"
@@ -17,9 +18,10 @@ import (
 // removedMount is a mount of a removed service.
 type removedMount struct {
 	// key is that of the service's tombstone.
-	key      string
-	binding  *store.Binding
-	replicas uint32
+	key     string
+	binding *store.Binding
+	// lastSlot is the highest slot whose data the service needs.
+	lastSlot uint32
 	isGlobal bool
 }
 
@@ -57,10 +59,11 @@ func (t *tombstoneStore) indexDependencies(key string, row *statepb.StoredTombst
 			t.secretUses.Set(useKey, count)
 		}
 	}
-	bindings := store.ListBindings(row.Service)
+	// A service with 0 replicas is stopped, and may have had any number of them.
+	bindings, lastSlot := store.ListBindings(row.Service), cmp.Or(row.Replicas, math.MaxUint32)
 	for index := range bindings {
 		if b := &bindings[index]; isAdded {
-			t.mounts.Set(encodeMountKey(key, b), removedMount{key: key, binding: b, replicas: row.Replicas, isGlobal: row.Service.Global})
+			t.mounts.Set(encodeMountKey(key, b), removedMount{key: key, binding: b, lastSlot: lastSlot, isGlobal: row.Service.Global})
 		} else {
 			t.mounts.Delete(encodeMountKey(key, b))
 		}
@@ -86,9 +89,9 @@ func (m removedMount) findUse(volume string, slot uint32) (_ instanceUse, found 
 	case m.isGlobal:
 		return instanceUse{m.key, 0, math.MaxUint32}, true
 	case b.IsPerSlot:
-		return instanceUse{m.key, b.GetInstanceNumber(slot), b.GetInstanceNumber(slot)}, slot <= m.replicas
+		return instanceUse{m.key, b.GetInstanceNumber(slot), b.GetInstanceNumber(slot)}, slot <= m.lastSlot
 	default:
-		return instanceUse{m.key, b.GetInstanceNumber(1), b.GetInstanceNumber(m.replicas)}, m.replicas > 0
+		return instanceUse{m.key, b.GetInstanceNumber(1), b.GetInstanceNumber(m.lastSlot)}, true
 	}
 }
 
@@ -118,49 +121,58 @@ func (t *tombstoneStore) listInstanceUses(volume string) (uses []instanceUse, re
 	return uses, readCount
 }
 
-// listInstanceKeys returns the keys of the instances that removal may delete.
-func (s *State) listInstanceKeys(removal *api.RemoveVolume) (keys []uint64) {
-	catalog := &s.getStore().Catalog
-	v := catalog.FindVolume(removal.Volume)
-	if v == nil {
-		return nil
-	}
-	for instance := range catalog.ListInstances(store.MakeInstanceKey(v.Id, removal.Instance)) {
-		if keys = append(keys, instance.Key); removal.Instance != 0 {
+// listInstances returns the instance of v with number or, for 0, all of them.
+func (s *State) listInstances(v *store.VolumeObject, number uint32) (instances []*statepb.InstanceRecord) {
+	for instance := range s.getStore().Catalog.ListInstances(store.MakeInstanceKey(v.Id, number)) {
+		if instances = append(instances, instance); number != 0 {
 			break
 		}
 	}
-	return keys
+	return instances
 }
 
-// removeVolume applies removal, and records it in the tombstones of the services that have mounted a deleted instance.
 func (s *State) removeVolume(r *request, removal *api.RemoveVolume) error {
-	var uses []instanceUse
-	var instanceKeys []uint64
-	if !s.IsBelowLevel6() && s.getStore().Catalog.FindVolume(removal.Volume) != nil {
-		var readCount int
-		if uses, readCount = s.tombstones.listInstanceUses(removal.Volume); len(uses) > 0 {
-			instanceKeys = s.listInstanceKeys(removal)
-		}
-		r.scanCost += (readCount + len(instanceKeys)) / store.RowsPerScanCost
+	return s.recordVolumeLosses(r, removal.Volume, removal.Instance, func() error { return s.orchestrator.RemoveVolume(removal) })
+}
+
+func (s *State) moveVolume(r *request, move *api.MoveVolume) error {
+	applyMove := func() error { return s.orchestrator.MoveVolume(r.command.ID, move, s.getMoveAuthority(r)) }
+	if !move.WithoutData {
+		return s.chargeScanCost(r, applyMove())
 	}
-	if err := s.chargeScanCost(r, s.orchestrator.RemoveVolume(removal)); err != nil {
+	// The move also affects the instances that share the copy of move.Instance.
+	return s.recordVolumeLosses(r, move.Volume, 0, applyMove)
+}
+
+// recordVolumeLosses calls apply, which may delete or empty the instance of volume with number or, for 0, any instance. It writes
+// volume to the tombstones of the services that have mounted such an instance.
+func (s *State) recordVolumeLosses(r *request, volume string, number uint32, apply func() error) error {
+	var uses []instanceUse
+	var instances []*statepb.InstanceRecord
+	if v := s.getStore().Catalog.FindVolume(volume); v != nil && !s.IsBelowLevel6() {
+		var readCount int
+		if uses, readCount = s.tombstones.listInstanceUses(volume); len(uses) > 0 {
+			instances = s.listInstances(v, number)
+		}
+		r.scanCost += (readCount + len(instances)) / store.RowsPerScanCost
+	}
+	if err := s.chargeScanCost(r, apply()); err != nil {
 		return err
 	}
-	var deletedNumbers []uint32
-	for _, key := range instanceKeys {
-		if s.getStore().Catalog.GetInstance(key) == nil {
-			deletedNumbers = append(deletedNumbers, store.GetInstanceNumber(key))
+	var lostNumbers []uint32
+	for _, before := range instances {
+		if after := s.getStore().Catalog.GetInstance(before.Key); after == nil || before.CopyId != 0 && after.CopyId != before.CopyId {
+			lostNumbers = append(lostNumbers, store.GetInstanceNumber(before.Key))
 		}
 	}
-	slices.Sort(deletedNumbers)
+	slices.Sort(lostNumbers)
 	for _, use := range uses {
-		if index, _ := slices.BinarySearch(deletedNumbers, use.first); index == len(deletedNumbers) || deletedNumbers[index] > use.last {
+		if index, _ := slices.BinarySearch(lostNumbers, use.first); index == len(lostNumbers) || lostNumbers[index] > use.last {
 			continue
 		}
-		if row, _ := s.tombstones.rows.Get(use.key); len(row.LostNames) < maxLostVolumes && !slices.Contains(row.LostNames, removal.Volume) {
+		if row, _ := s.tombstones.rows.Get(use.key); len(row.LostNames) < maxLostVolumes && !slices.Contains(row.LostNames, volume) {
 			row = row.CloneVT()
-			row.LostNames = append(row.LostNames, removal.Volume)
+			row.LostNames = append(row.LostNames, volume)
 			s.tombstones.rows.Set(use.key, row)
 			r.scanCost += int(row.ChargedBytes >> 10)
 		}

@@ -90,6 +90,7 @@ func (s currentRules) removeService(r *request, operation *api.RemoveService) er
 	row := &statepb.StoredTombstone{Service: service.Config.Spec, Replicas: service.Replicas, IsSuspended: service.IsScheduled() && service.Job.Status.IsSuspended}
 	if !s.IsBelowLevel6() {
 		row.ServiceId, row.AddressIndex = service.ID, service.GetAddressIndex()
+		row.Service, row.UnfinishedRevision = selectRestoredSpec(s.getStore(), service)
 	}
 	if operation.ContinuesStackRemoval {
 		row.RemovalNumber = s.tombstones.getLastRemovalNumber(row.Service.Stack)

@@ -39,9 +39,7 @@ func defineVolumeOperations() []operationDefinition[*api.Operation] {
 			action: "volume.move", featureLevel: api.VolumeObjectsFeatureLevel, role: roleDeployer, class: eventClassWorkload, flags: flagScansState,
 			getTarget: (*api.MoveVolume).GetVolume,
 			authorize: func(signer authority, move *api.MoveVolume) error { return signer.checkVolumeName(move.GetVolume()) },
-			apply: func(s *State, r *request, move *api.MoveVolume) error {
-				return s.chargeScanCost(r, s.orchestrator.MoveVolume(r.command.ID, move, s.getMoveAuthority(r)))
-			},
+			apply:     (*State).moveVolume,
 			summarize: summarizeMove,
 		}),
 		defineOperation((*api.Operation).GetFinishRestore, operationDefinition[*api.FinishRestore]{

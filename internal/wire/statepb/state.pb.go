@@ -650,10 +650,12 @@ type StoredTombstone struct {
 	AddressIndex uint32 `protobuf:"varint,11,opt,name=address_index,json=addressIndex,proto3" json:"address_index,omitempty"`
 	// The first few volumes of the service that have lost an instance or, in the row of a stack, the keys of the first few
 	// tombstones that its last removal has lost. lost_count counts all of the latter.
-	LostNames     []string `protobuf:"bytes,12,rep,name=lost_names,json=lostNames,proto3" json:"lost_names,omitempty"`
-	LostCount     uint32   `protobuf:"varint,13,opt,name=lost_count,json=lostCount,proto3" json:"lost_count,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LostNames []string `protobuf:"bytes,12,rep,name=lost_names,json=lostNames,proto3" json:"lost_names,omitempty"`
+	LostCount uint32   `protobuf:"varint,13,opt,name=lost_count,json=lostCount,proto3" json:"lost_count,omitempty"`
+	// The number of the service's newest revision, if the update to it was unfinished and service is an earlier spec.
+	UnfinishedRevision uint64 `protobuf:"varint,14,opt,name=unfinished_revision,json=unfinishedRevision,proto3" json:"unfinished_revision,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *StoredTombstone) Reset() {
@@ -773,6 +775,13 @@ func (x *StoredTombstone) GetLostNames() []string {
 func (x *StoredTombstone) GetLostCount() uint32 {
 	if x != nil {
 		return x.LostCount
+	}
+	return 0
+}
+
+func (x *StoredTombstone) GetUnfinishedRevision() uint64 {
+	if x != nil {
+		return x.UnfinishedRevision
 	}
 	return 0
 }
@@ -1161,7 +1170,7 @@ const file_internal_wire_statepb_state_proto_rawDesc = "" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\fR\x06digest\x12)\n" +
 	"\x10ciphertext_bytes\x18\x03 \x01(\rR\x0fciphertextBytes\x120\n" +
-	"\x06shares\x18\x04 \x03(\v2\x18.quorate.v1.SecretSharesR\x06shares\"\xd3\x03\n" +
+	"\x06shares\x18\x04 \x03(\v2\x18.quorate.v1.SecretSharesR\x06shares\"\x84\x04\n" +
 	"\x0fStoredTombstone\x12%\n" +
 	"\x0eremoval_number\x18\x01 \x01(\x04R\rremovalNumber\x12\"\n" +
 	"\rremoved_at_ms\x18\x02 \x01(\x03R\vremovedAtMs\x12\x18\n" +
@@ -1179,7 +1188,8 @@ const file_internal_wire_statepb_state_proto_rawDesc = "" +
 	"\n" +
 	"lost_names\x18\f \x03(\tR\tlostNames\x12\x1d\n" +
 	"\n" +
-	"lost_count\x18\r \x01(\rR\tlostCount\"\xdf\x03\n" +
+	"lost_count\x18\r \x01(\rR\tlostCount\x12/\n" +
+	"\x13unfinished_revision\x18\x0e \x01(\x04R\x12unfinishedRevision\"\xdf\x03\n" +
 	"\bReporter\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x19\n" +
 	"\bclock_ms\x18\x02 \x01(\x03R\aclockMs\x12\x16\n" +

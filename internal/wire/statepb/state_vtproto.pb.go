@@ -252,6 +252,7 @@ func (m *StoredTombstone) CloneVT() *StoredTombstone {
 	r.ServiceId = m.ServiceId
 	r.AddressIndex = m.AddressIndex
 	r.LostCount = m.LostCount
+	r.UnfinishedRevision = m.UnfinishedRevision
 	if rhs := m.LostNames; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -747,6 +748,9 @@ func (this *StoredTombstone) EqualVT(that *StoredTombstone) bool {
 		}
 	}
 	if this.LostCount != that.LostCount {
+		return false
+	}
+	if this.UnfinishedRevision != that.UnfinishedRevision {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1525,6 +1529,11 @@ func (m *StoredTombstone) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.UnfinishedRevision != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnfinishedRevision))
+		i--
+		dAtA[i] = 0x70
+	}
 	if m.LostCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LostCount))
 		i--
@@ -2223,6 +2232,9 @@ func (m *StoredTombstone) SizeVT() (n int) {
 	}
 	if m.LostCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LostCount))
+	}
+	if m.UnfinishedRevision != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.UnfinishedRevision))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4052,6 +4064,25 @@ func (m *StoredTombstone) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.LostCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnfinishedRevision", wireType)
+			}
+			m.UnfinishedRevision = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnfinishedRevision |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
