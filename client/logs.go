@@ -36,6 +36,8 @@ type LogLine struct {
 	Text string
 	// Err, if set, replaces Text and says why some of the task's output is missing.
 	Err error
+	// GapEndTime, if not zero, is the time of the line after the missing output, all of which is older.
+	GapEndTime time.Time
 }
 
 var errLogGap = errors.New("the worker discarded some output before it was read")
@@ -218,6 +220,8 @@ func (t *loggedTask) addChunk(chunk *api.LogChunk, hasTimestamps bool) {
 	if atEnd {
 		t.budgetBytes = 0
 	}
+	// undatedIndex is that of the first entry of the queue that no timestamp of this chunk has followed.
+	undatedIndex := len(t.queue)
 	if hasGap {
 		t.enqueueLine("", errLogGap)
 	}
@@ -230,6 +234,11 @@ func (t *loggedTask) addChunk(chunk *api.LogChunk, hasTimestamps bool) {
 			prefix, rest, _ := strings.Cut(text, " ")
 			if timestamp, err := time.Parse(time.RFC3339Nano, prefix); err == nil {
 				t.lineTime, text = timestamp, rest
+				for ; undatedIndex < len(t.queue); undatedIndex++ {
+					if line := &t.queue[undatedIndex]; line.Err != nil {
+						line.GapEndTime = timestamp
+					}
+				}
 			}
 		}
 		t.enqueueLine(text, nil)

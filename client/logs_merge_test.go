@@ -55,3 +55,14 @@ func TestGapLineOfAWorkerIsAnErrorInItsPlace(t *testing.T) {
 	require.Len(t, lines, 3)
 	require.ErrorIs(t, lines[1].Err, errLogGap)
 }
+
+func TestGapHasTheTimeOfTheNextLine(t *testing.T) {
+	const gap = tasklog.GapLine + "\n"
+	task := &loggedTask{info: &api.TaskInfo{}, lines: tasklog.NewLineReader()}
+	task.addChunk(&api.LogChunk{Data: []byte("2026-01-01T00:00:01Z a\n" + gap + "2026-01-01T00:00:02Z b\n2026-01-01T00:00:03Z c\n" + gap), AtEnd: true}, true)
+	var endTimes []time.Time
+	for _, line := range task.queue {
+		endTimes = append(endTimes, line.GapEndTime)
+	}
+	require.Equal(t, []time.Time{{}, time.Date(2026, 1, 1, 0, 0, 2, 0, time.UTC), {}, {}, {}}, endTimes)
+}

@@ -44,7 +44,7 @@ type streamPosition struct {
 type outputCursor struct {
 	copies singleflight.Group
 	mutex  sync.Mutex
-	// hasCopied is false until the log file has been cut back to record.LogOffset.
+	// hasCopied is false until the other fields describe the end of the log file, which an earlier agent may have written.
 	hasCopied bool
 	// hasGap is set if output may be missing before the next message.
 	hasGap bool
@@ -196,12 +196,13 @@ func (d *Driver) appendMessages(ctx context.Context, t *task, options client.Con
 		return err
 	}
 	defer file.Close()
+	newLines := &resumingWriter{output: file}
 	if !cursor.hasCopied {
-		if err := file.Truncate(min(d.claimLog(t.getIdentity()), t.LogOffset)); err != nil {
+		if newLines.copied, err = d.truncateToLastLine(t, file); err != nil {
 			return err
 		}
 	}
-	output := bufio.NewWriter(file)
+	output := bufio.NewWriter(newLines)
 	stdout, stderr := cursor.newStreamWriter(0, output), cursor.newStreamWriter(1, output)
 	if t.HasTerminal {
 		err = copyLines(stdout, messages)
@@ -214,8 +215,14 @@ func (d *Driver) appendMessages(ctx context.Context, t *task, options client.Con
 		cursor.flushLine(&cursor.positions[1], output)
 	}
 	writeErr := output.Flush()
-	if cursor.hasCopied = writeErr == nil; !cursor.hasCopied {
+	isLastLineMissing := newLines.copied.lineCount > 0
+	if cursor.hasCopied = writeErr == nil && (err == nil || !isLastLineMissing); !cursor.hasCopied || isLastLineMissing {
 		cursor.positions, cursor.lastStream, cursor.unterminatedStream, cursor.hasGap = [2]streamPosition{}, nil, nil, false
+	}
+	if cursor.hasCopied && isLastLineMissing {
+		// The engine has discarded the last line of the file, so all that it has are newer.
+		cursor.hasGap = true
+		return d.appendMessages(ctx, t, options, hasExited)
 	}
 	return errors.Join(err, writeErr, logstore.TrimTimestamped(file))
 }

@@ -1,6 +1,7 @@
 package docker
 
 import (
+	"os"
 	"slices"
 	"strings"
 	"testing"
@@ -95,6 +96,40 @@ func TestRestartOfTheAgentKeepsTheLogOfEarlierRuns(t *testing.T) {
 	require.Equal(t, "first\nsecond\n", e.readLogText())
 	e.restartAgent()
 	require.Equal(t, "first\nsecond\n", e.readLogText())
+}
+
+func TestRestartOfTheAgentKeepsTheLinesThatTheEngineHasDiscarded(t *testing.T) {
+	const gap = tasklog.GapLine + "\n"
+	startedAt := time.Now()
+	var lines []logLine
+	for index, text := range []string{"a\n", "b\n", "c\n", "d\n", "e\n", "f\n"} {
+		// Each two lines share a timestamp.
+		lines = append(lines, logLine{startedAt.Add(time.Duration(index/2) * time.Millisecond), text, false})
+	}
+	for name, test := range map[string]struct {
+		copiedCount, discardedCount int
+		partialLine, expected       string
+	}{
+		"no rotation":                   {3, 0, "", "a\nb\nc\nd\ne\nf\n"},
+		"rotation before the last line": {4, 2, "", "a\nb\nc\nd\ne\nf\n"},
+		"rotation after the last line":  {3, 4, "", "a\nb\nc\n" + gap + "e\nf\n"},
+		"crash during a write":          {4, 2, "2026-01-", "a\nb\nc\nd\ne\nf\n"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			e := newFakeEngine(t)
+			e.launchTask(createTask(1))
+			e.configure(func() { e.logLines = lines[:test.copiedCount] })
+			e.readLogText()
+			path := e.logs.GetPath("web", 1)
+			require.NoError(t, os.WriteFile(path, append(lo.Must(os.ReadFile(path)), test.partialLine...), 0o600))
+			e.configure(func() { e.logLines = lines[test.discardedCount:] })
+			for range 2 {
+				e.restartAgent()
+				require.Equal(t, test.expected, e.readLogText())
+				require.Equal(t, test.expected, e.readLogText(), "the second read")
+			}
+		})
+	}
 }
 
 func TestRemovalWaitsForOutputThatTheEngineCannotRead(t *testing.T) {

@@ -53,6 +53,9 @@ func newServiceLogsCommand(a *app.App) *cobra.Command {
 			if *omitsTaskIDs {
 				source = formatTaskName(line.Service, line.Slot) + "@" + line.Worker
 			}
+			if !line.GapEndTime.IsZero() && line.GapEndTime.Before(since) {
+				return nil
+			}
 			if line.Err != nil {
 				failureCount++
 				output.PrintLine(a.Stderr, "Warning: %s: %v", source, line.Err)
