@@ -141,6 +141,14 @@ func (s *stagedFiles) install(archive io.Reader) error {
 	if _, err := io.Copy(io.Discard, archive); err != nil {
 		return err
 	}
+	// A rename onto a directory fails, and the earlier ones cannot be undone.
+	for _, names := range s.renames {
+		if info, err := s.root.Lstat(names[1]); err == nil && info.IsDir() {
+			return fmt.Errorf("%.256q is a directory, and the task has sent a file with that name: no file has been replaced", filepath.Join(s.root.Name(), names[1]))
+		} else if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+	}
 	for _, names := range s.renames {
 		if err := s.root.Rename(names[0], names[1]); err != nil {
 			return err

@@ -109,6 +109,14 @@ func TestFailedExtractionOfADirectoryReplacesNoFile(t *testing.T) {
 	require.Equal(t, map[string]string{"x": "old"}, readRegularFiles(t, directory))
 }
 
+func TestExtractionOfAFileOntoADirectoryReplacesNoFile(t *testing.T) {
+	directory := t.TempDir()
+	require.NoError(t, errors.Join(os.WriteFile(directory+"/x", []byte("old"), 0o600), os.Mkdir(directory+"/y", 0o700)))
+	err := extractArchive(bytes.NewReader(buildArchive(t, "./", "./x", "./y")), ".", directory, nil)
+	require.Equal(t, map[string]string{"x": "old"}, readRegularFiles(t, directory))
+	require.ErrorContains(t, err, "is a directory")
+}
+
 func TestSourcePathIsSplitAsByCp(t *testing.T) {
 	for source, expected := range map[string][2]string{
 		"/etc/hosts": {"/etc/", "hosts"}, "/etc/": {"/", "etc"}, "/etc/.": {"/etc/", "."}, "/": {"/", "."}, "file": {".", "file"}, "a/..": {"a/..", "."},
