@@ -29,7 +29,8 @@ func describeJob(tracker *jobs.Tracker, job *api.ServiceInfo) (observation, erro
 		hasDeadline: job.RolloutState == api.RolloutState_ROLLOUT_STATE_UPDATING,
 	}
 	if current.done && job.DesiredTasks == 0 && job.Spec.GetSchedule() == nil && current.warning == "" {
-		current.warning = fmt.Sprintf("job %s has 0 replicas, so it does not run until `quorate service scale %[1]s=1`", job.Spec.GetName())
+		current.warning = fmt.Sprintf("job %s has 0 replicas, so it does not run: `quorate service scale %[1]s=1` adds one, "+
+			"and if that replica has finished before, `quorate job run %[1]s` then runs it again", job.Spec.GetName())
 	}
 	if job.RunningTasks > 0 {
 		current.description += fmt.Sprintf(", %d running", job.RunningTasks)

@@ -53,3 +53,9 @@ func TestPendingTaskIsNotBlockedWhileStoppingTasksMakeRoom(t *testing.T) {
 	service.AwaitsStoppingTasks = true
 	require.False(t, describeProgress(service, goalScale, 0, "").isBlocked)
 }
+
+func TestAdviceForAJobWithoutReplicasNamesBothCommands(t *testing.T) {
+	job, err := describeJob(&jobs.Tracker{}, &api.ServiceInfo{Spec: &api.ServiceSpec{Name: "dump", Job: true, Replicas: new(uint32(0))}})
+	require.NoError(t, err)
+	require.Regexp(t, "`quorate service scale dump=1`.*`quorate job run dump`", job.warning)
+}
