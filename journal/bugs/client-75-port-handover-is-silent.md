@@ -10,4 +10,4 @@ It reports that as its own problem, after 3 s and with its next heartbeat. A wai
 
 **Open.** The wait still prints no warning. A reliable one needs the unserved ports in the status of the service.
 
-**Test.** `TestClosedListenerOfTheEngineHoldsNoPort` checks the two messages.
+**Test.** `TestClosedListenerOfTheEngineHoldsNoPort` checks the two messages. `scripts/reproduce CLIENT-75` runs `port-handover-is-silent.sh`, which is expected to fail.

@@ -1,4 +1,4 @@
-# HALT-120: the workers of a site that lost its links to two others were evicted
+# HALT-120: the workers of a site that lost its links to two others were evicted (partly fixed)
 
 Found by an independent tester of the core (a model), in release 0.5.0.
 
@@ -14,3 +14,5 @@ Found by an independent tester of the core (a model), in release 0.5.0.
 
 **What remains.** Each such worker needs two forwarded connections, and a manager carries 1,024 and opens 40 a second. By calculation, a site with more than about
 100 workers does not get them all within the heartbeat timeout.
+
+**Test of the remainder.** `TestForwarderAdmitsTheWorkersOfALargeSite` is expected to fail. It checks the admission alone, without a cluster.

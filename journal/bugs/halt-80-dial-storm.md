@@ -16,3 +16,5 @@ The first version went back to 1 s after every unanswered connection. Once the d
 
 **What remains.** The link of a manager that lacks CPU time as the dials begin still fills with TCP connection attempts. In three starts with the fix, whose worst manager lost 42 to 56% of its CPU time, the honest managers had 32 to 98% of their connections after 180 s,
 against 5 to 36% with the first version. Beside a faulty manager, a worker is down until it has reached all three others.
+
+**Test of the remainder.** `scripts/reproduce HALT-80` runs `simultaneous-start-fills-manager-link.py`, which is expected to fail. It models the link with a packet filter, and needs two to four idle cores. It showed the bug in five of seven runs on 0.5.0, so one pass proves nothing.

@@ -1,4 +1,4 @@
-# HALT-97: a move wrote back the target's whole file system
+# HALT-97: a move wrote back the target's whole file system (partly fixed)
 
 **Found** in the analysis of [TEST-25](test-25-shared-file-system.md).
 
@@ -24,3 +24,5 @@ file, but its manual promises no durability.
 
 **Tests.** `TestPassLeavesTheDirtyPagesOfOtherProgramsAlone`. `TestTargetHasEachConfirmedPassAfterAPowerLoss` mounts a copy of the target's disk image after each pass, and fails without the `fsync` of the files.
 It does not fail without the commit of the journal, because the other syncs of the same pass commit that too.
+
+**Test of the remainder.** `TestPassWithALinkLeavesOtherDirtyPagesAloneWithoutAJournal` is expected to fail. It uses ext4 without a journal.

@@ -1,4 +1,4 @@
-# LOSS-113: an image without its `VOLUME` path was accepted after a rename or a removal
+# LOSS-113: an image without its `VOLUME` path was accepted after a rename or a removal (partly fixed)
 
 **Found by** an independent tester of volumes (a model).
 
@@ -11,3 +11,5 @@
 **Cost.** A deploy that prunes a service with a generated volume and adds an unrelated one must be split in two, or state the path.
 
 **Tests.** `TestSuccessorMustStateWhetherItGetsAGeneratedVolume` and `TestServiceWithoutMountsCannotSilentlyReplaceOneWithAGeneratedVolume`.
+
+**What remains.** A service with another name and an image without the path, which a later command than the removal deploys, starts without the data. The managers cannot tell it from an unrelated service. The old volume remains. `TestRenameAfterARemovalCannotSilentlyDropAGeneratedVolume` is expected to fail.

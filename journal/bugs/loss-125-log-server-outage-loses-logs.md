@@ -1,4 +1,4 @@
-# LOSS-125: a task's logs were deleted if its log server was down at its exit
+# LOSS-125: a task's logs were deleted if its log server was down at its exit (partly fixed)
 
 **Found by** an independent tester of the contracts with other programs (a model).
 
@@ -11,5 +11,6 @@ local copy.
 
 **Tests.** `TestRemovalWaitsForOutputThatTheEngineCannotRead` in `internal/worker/driver/docker`.
 
-**Cost.** The removal of such a container, and with it an offline restart, can take two minutes longer. A longer outage still loses the lines that nobody had
-read.
+**Cost.** The removal of such a container, and with it an offline restart, can take two minutes longer.
+
+**What remains.** A longer outage still loses the lines that nobody had read. `TestOutputOutlastsALongOutageOfTheLogServer` is expected to fail.

@@ -1,4 +1,4 @@
-# LOSS-135: a deploy during the outage of a plugin deleted an existing volume
+# LOSS-135: a deploy during the outage of a plugin deleted an existing volume (partly fixed)
 
 **Found by** an independent tester of the operator's tools (a model).
 
@@ -10,5 +10,8 @@
 [no volume of a plugin](loss-130-copy-removal-deletes-plugin-data.md) at all.
 
 **What remains.** If the plugin returns before the replica is placed again, the agent takes the volume for its own interrupted creation, and the task uses its data. Nothing in the engine tells the two apart.
+By reading, if the plugin returns during the engine's call, the volume may also get the worker's label, so that `volume rm` deletes it.
 
 **Test.** `TestDeletionAfterAFailedCreationKeepsAForeignVolume`.
+
+**Test of the remainder.** `TestRetriedCreationRefusesAForeignVolume` is expected to fail.

@@ -26,3 +26,5 @@ namespace, and no API adds to that list except the attachment to one of the engi
 | The same, connected after the start | The engine's sandbox must exist from the start, which took 312 instead of 179 ms in service-data-path. The attachment would then add an interface and a default route to a running task. |
 
 None was built. The limit is thus a consequence of the design, and not an impossibility: the second row would trade a missing figure for a wrong address and slower starts.
+
+**Test of the remainder.** `scripts/reproduce NET-39` runs `engine-shows-no-traffic.sh`, which is expected to fail.

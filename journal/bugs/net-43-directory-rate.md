@@ -28,3 +28,7 @@ also sends beyond its allowance while its link's queue is empty, so it recovers 
 **What remains.** A link that cannot carry the directory, about 3 KB/s for each worker at the peak workload, still delivers endpoints late. Giving it priority over commands there paused commits, and did not meet the stop delay either.
 [Agents that lack CPU time](../overloaded-agents.md) also get them late. Four times the fleet has no violation, but [both runs at ten times](../ten-times-with-the-directory-replica.md) had some, and in one not only on the starved machine.
 [Three later runs](../where-the-time-goes.md) at 20,000 workers had 0.4 to 4% late endpoints. In the best, nearly all were late while the concentrators' machines were 10% idle, and no machine of agents stood out. At 100,000 workers, 40% were late.
+
+The stop delay is a fixed timer of 2 s, although a worker keeps its lease with replies that take 3 s. Such a worker fails requests in every update and drain, and did not with a stop delay of 6 s.
+
+**Test of the remainder.** `scripts/reproduce NET-43` runs `late-endpoints-fail-requests.sh`, which is expected to fail.

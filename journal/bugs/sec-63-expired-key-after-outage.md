@@ -1,4 +1,4 @@
-# SEC-63: a key or join token that had expired during an outage worked after it
+# SEC-63: a key or join token that had expired during an outage worked after it (partly fixed)
 
 Found by independent testers of client histories and of known leads (models).
 
@@ -16,3 +16,5 @@ The check of deadlines subtracts the manager's clock lead, and the first manager
 **Cost.** A manager whose clock is ahead refuses a key early by that much, and may lose its term for it.
 
 **What remains.** A faulty leader can still propose such a command before cluster time has caught up. Followers cannot refuse the block by their clocks, because it may be one that was locked before the outage.
+
+**Test of the remainder.** `TestFirstBlockAfterAnOutageRefusesAnExpiredKey` is expected to fail.

@@ -1,4 +1,4 @@
-# SEC-65: stopping tasks let a key hold any number of GPUs
+# SEC-65: stopping tasks let a key hold any number of GPUs (partly fixed)
 
 Found by an independent tester of the clients (a model), in release 0.5.0.
 
@@ -12,4 +12,6 @@ Found by an independent tester of the clients (a model), in release 0.5.0.
 
 **Test.** `TestQuotaCountsTheReservationsOfStoppingTasks` and `TestQuotaLetsOneCommandMoveReplicasButNotAccumulateStoppingTasks`.
 
-**Cost.** A key at its quota waits for exits before it adds tasks. One command may still move replicas between services, and one start-first update may stop all its predecessors, so a key can hold a multiple of its quota until those exit, but cannot repeat that. A service record grows by 56 bytes in memory.
+**Cost.** A key at its quota waits for exits before it adds tasks. A service record grows by 56 bytes in memory.
+
+**What remains.** One command may still move replicas between services, and one start-first update may stop all its predecessors, so a key can hold a multiple of its quota until those exit, but cannot repeat that. `TestQuotaCountsTheStoppingTasksOfTheSameCommand` is expected to fail.

@@ -1,4 +1,4 @@
-# SEC-70: a worker without service networks ran its tasks without isolation
+# SEC-70: a worker without service networks ran its tasks without isolation (partly fixed)
 
 Found by a reader of the manual (a model).
 
@@ -12,4 +12,6 @@ Refusing all tasks would exclude rootless engines and SELinux. A bridge for each
 
 **Test.** `TestDockerContainersOutsideTheRouterCannotReachEachOther`, with a real engine.
 
-**Cost.** One more request to the engine for each such task. The engine enforces the option with its firewall rules, so one that runs with `--iptables=false` does not. Running containers stay on the default bridge until they are replaced.
+**Cost.** One more request to the engine for each such task. Running containers stay on the default bridge until they are replaced.
+
+**What remains.** The engine enforces the option with its firewall rules, so one that runs with `--iptables=false` does not. The agent does not detect that. `scripts/reproduce SEC-70` runs `bridge-without-iptables-is-open.sh`, which is expected to fail.

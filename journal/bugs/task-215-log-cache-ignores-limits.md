@@ -9,4 +9,4 @@ keeps its default of five files of 20 MB.
 
 **Open.** The options still have no effect. The rejection of `cache-disabled` still recommends `cache-max-size`; released feature levels must keep that text.
 
-**Test.** `TestSettingWithoutEffectGetsANotice` checks the notice.
+**Test.** `TestSettingWithoutEffectGetsANotice` checks the notice. `scripts/reproduce TASK-215` runs `log-cache-ignores-limits.sh`, which is expected to fail.

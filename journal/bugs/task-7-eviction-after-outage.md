@@ -1,4 +1,4 @@
-# TASK-7: workers that had long returned were evicted after an outage (inherent)
+# TASK-7: workers that had long returned were evicted after an outage (partly fixed)
 
 Found by an independent tester of known leads (a model). Up to 11 workers that had run again for 20 s were evicted in the first four blocks after an
 outage of two managers.
@@ -18,8 +18,7 @@ reports of three managers also begin the grace period.
 
 **What remains.** In 1 of those 29 outages, two blocks with the reports of all four managers were proposed just before it, and committed after it.
 Their workers had been down for the whole delay. No rule of the state machine can prevent that: some block must evict, an outage can begin between its
-proposal and its commit, and its result cannot depend on when it commits, because another manager may have committed it already. `TestKnownIssues`, with
-`-extended`, runs `operations/eviction-after-outage.py`.
+proposal and its commit, and its result cannot depend on when it commits, because another manager may have committed it already.
 
 **Test.** `internal/state/report_lag_test.go`, `TestTwoManagersAloneAdvanceNoEviction` and `TestTimeWithoutTheReportsOfAQuorumEvictsNoWorker`.
 
@@ -34,3 +33,5 @@ change at a rate of 1 in 9.
 
 The effect, unlike the event, could be undone: a worker that returns during the wait could get its slots back. That was not built. It needs the wait to postpone the stop of a predecessor whose replacement
 is ready, because the replacement starts as soon as the late block commits, and it cannot undo the failure of a job's replica.
+
+**Test of the remainder.** `TestWorkerThatReturnedDuringAnOutageKeepsItsTasks` is expected to fail.

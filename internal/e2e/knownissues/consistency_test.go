@@ -16,7 +16,7 @@ const repositoryRoot = "../../.."
 var (
 	repositoryFiles = os.DirFS(repositoryRoot)
 	// issueRow captures the ID of a table row, and the mark of a bug without a reproduction.
-	issueRow = regexp.MustCompile(`(?m)^\| \[([A-Z]+-\d+)(†?)\]\(`)
+	issueRow = regexp.MustCompile(`(?m)^\| \[([A-Z]+-\d+)([†‡]?)\]\(`)
 	// journalTitle captures the ID and the status in the title of an entry whose bug is not fixed.
 	journalTitle = regexp.MustCompile(`^# ([A-Z]+-\d+): .*\((open|partly fixed|open below level [56]|inherent)\)\n`)
 	// quotedID captures an ID in the source of a test.

@@ -23,7 +23,7 @@ import (
 
 const (
 	// scriptTimeout bounds one attempt.
-	scriptTimeout  = 130 * time.Second
+	scriptTimeout  = 300 * time.Second
 	coresPerScript = 2
 )
 

@@ -1,0 +1,101 @@
+package state
+
+import (
+	"testing"
+
+	"github.com/samber/lo"
+	"github.com/stretchr/testify/require"
+
+	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/internal/state/store"
+	"github.com/quorate/quorate/internal/verify/knownissue"
+	"github.com/quorate/quorate/internal/wire/statepb"
+)
+
+// The block has no report, as that of a faulty leader may.
+func TestFirstBlockAfterAnOutageRefusesAnExpiredKey(t *testing.T) {
+	c, temporary := newCluster(t), buildAddOperator("temporary", roleDeployer, "")
+	temporary.GetAddOperator().ExpiresAtMs = c.clockMs + 10_000
+	c.applyOperations(temporary, buildDeploy("web", 1))
+	c.clockMs += 20_000
+	results := c.executeBlock(nil, c.openSession("temporary").buildCommand(buildRemoveService("web"))).Results
+	isApplied := len(results) == 1 && results[0].Code == codeApplied
+	knownissue.ExpectFailure(t, "SEC-63", lo.Validate(!isApplied, "a key has removed a service 10 s after its expiry"))
+}
+
+func TestQuotaCountsTheStoppingTasksOfTheSameCommand(t *testing.T) {
+	c := newClusterAtQuota(t, nil)
+	c.executeBlock(nil, c.openSession("shop").buildCommand(buildScale("shop-web", 0), buildEditedDeploy("shop-next", 4, setCPUMillis(100))))
+	taskCount := c.state.getStore().Workers.Get(0).Tasks.Len()
+	knownissue.ExpectFailure(t, "SEC-65", lo.Validate(taskCount <= 4, "%d tasks reserve resources under a quota that allows 4", taskCount))
+}
+
+func TestWorkerThatReturnedDuringAnOutageKeepsItsTasks(t *testing.T) {
+	c := newCluster(t)
+	c.applyOperations(buildAddWorker("w0"), buildAddWorker("w1"), buildDeploy("web", 2))
+	c.settleTasks()
+	taskIDs := c.listTaskIDs(0)
+	require.Len(t, taskIDs, 1)
+	for range 2 {
+		c.executeReports(&statepb.Report{UnresponsiveWorkers: []uint32{0}}, 0, 1, 2)
+	}
+	c.advanceTime(store.EvictionDelayMs - 250)
+	require.Equal(t, 1, c.countPendingEvictions())
+
+	// These reports are proposed before an outage of 20 s, during which the worker returns, and commit after it.
+	c.clockMs += 250
+	reports := c.buildReports(nil, 0, 1, 2, 3)
+	c.clockMs += 20_000
+	c.executeBlock(reports)
+	for range 2 {
+		c.executeReports(&statepb.Report{ResponsiveWorkers: []uint32{0}}, 0, 1, 2, 3)
+	}
+	require.False(t, c.state.Fleet().IsWorkerDown(0))
+	c.settleTasks()
+	knownissue.ExpectFailure(t, "TASK-7", lo.Validate(lo.Contains(c.listTaskIDs(0), taskIDs[0]), "the task of the returned worker was replaced"))
+}
+
+func TestRenameAfterARemovalCannotSilentlyDropAGeneratedVolume(t *testing.T) {
+	c := newStoreCluster(t, 1)
+	c.applyOperations(buildMountingDeploy("db", 1, &api.Mount{Source: api.FormatImageVolumeName("db", "/mnt/0")}))
+	c.settleCopies()
+	c.applyOperations(buildRemoveService("db"))
+	result := c.executeIf("root", nil, buildMountingDeploy("postgres", 1))
+	knownissue.ExpectFailure(t, "LOSS-113", lo.Validate(result.Code != codeApplied, "the successor of db starts without its volume"))
+}
+
+func TestTombstoneOfTheFirstBlockAfterAnOutageLasts24Hours(t *testing.T) {
+	c := newCluster(t)
+	c.applyOperations(buildDeploy("web", 0))
+	c.clockMs += hourMs / 2
+	c.applyOperations(buildRemoveService("web"))
+	c.jumpTime(24*hourMs - hourMs/4)
+	names := c.listTombstoneNames("root", removedServices)
+	knownissue.ExpectFailure(t, "TOOL-41", lo.Validate(len(names) == 1, "the tombstone is gone 23 h 45 min after the removal"))
+}
+
+func TestCopiesOfOneCommandStayWithinTheQuota(t *testing.T) {
+	c := newStoreCluster(t, 2)
+	c.applyOperations(buildAddBounded("shop", roleDeployer, "shop", &api.OperatorBounds{ReplicaQuota: 1}))
+	for _, operation := range []*api.Operation{
+		buildMountingDeploy("shop", 1, listNamedMounts("shop_", 30)...), buildMoveVolume("shop_0", ""), buildScale("shop", 0),
+	} {
+		c.expectResult("shop", codeApplied, "", operation)
+		c.settleCopies()
+	}
+	c.executeIf("shop", nil, buildMountingDeploy("shop-next", 1, listNamedMounts("shop_next_", 30)...))
+	c.settleCopies()
+	copyCount := c.state.getStore().Catalog.CountCopies()
+	knownissue.ExpectFailure(t, "SEC-74", lo.Validate(copyCount <= volumesPerReplicaQuota, "the key has %d copies, expected at most %d", copyCount, volumesPerReplicaQuota))
+}
+
+func TestMoveToAWorkerThatHasNotYetReportedItsStoreIsAccepted(t *testing.T) {
+	c := newStoreCluster(t, 1)
+	c.applyOperations(buildMountingDeploy("db", 1, &api.Mount{Source: "data"}))
+	c.settleCopies()
+	c.applyOperations(buildAddContainerWorker("new"))
+	move := buildMoveVolume("data", "new")
+	move.GetMoveVolume().WithoutData = false
+	result := c.executeIf("root", nil, move)
+	knownissue.ExpectFailure(t, "TASK-229", lo.Validate(result.Code == codeApplied, "the move is rejected: %s", result.Message))
+}
