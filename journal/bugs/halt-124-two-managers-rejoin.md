@@ -8,4 +8,4 @@ Found by an independent tester of client histories (a model). No fix was attempt
 
 **Workaround.** [Salvage](../../docs/operations.md#backup) the state.
 
-**Test.** None yet.
+**Test.** `TestCommitsResumeAfterAForgingManagerRestartsBesideALostJournal` is expected to fail.

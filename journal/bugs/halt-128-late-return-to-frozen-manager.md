@@ -6,4 +6,4 @@ A cost of the fix of [HALT-80](halt-80-dial-storm.md), which its authors (models
 
 **Cause.** A handshake that times out counts as the manager's overload, and a new worker then backs off for 4 to 40 s.
 
-**Test.** None yet. `TestOnlyWorkersOfAnOverloadedServerBackOffBeyondASecond` asserts the backoff.
+**Test.** `TestNewWorkerRedialsAFrozenManagerPromptly` is expected to fail. A fix must tell a frozen manager from an overloaded one.

@@ -6,4 +6,4 @@ Stated by its authors (models) as a limit in [TASK-25](task-25-worker-without-le
 
 **Cause.** A lease needs three managers, and the two that still hear the worker do not report it as unresponsive.
 
-**Test.** None yet.
+**Test.** `TestWorkerWithoutALeaseIsNotReadyBesideAnAbsentAndAFaultyManager` is expected to fail.
