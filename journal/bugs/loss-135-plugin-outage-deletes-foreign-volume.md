@@ -9,9 +9,12 @@
 **Fix.** The worker removes only a volume with a worker's label ([LOSS-116](loss-116-removal-deletes-adopted-volume.md)). From feature level 6, a creation that is placed again deletes
 [no volume of a plugin](loss-130-copy-removal-deletes-plugin-data.md) at all.
 
-**What remains.** If the plugin returns before the replica is placed again, the agent takes the volume for its own interrupted creation, and the task uses its data. Nothing in the engine tells the two apart.
-By reading, if the plugin returns during the engine's call, the volume may also get the worker's label, so that `volume rm` deletes it.
+If the plugin returns inside the engine's creation, the engine puts the requested label on the existing volume. The worker therefore asks for the label only if the plugin has just listed its volumes without that name.
 
-**Test.** `TestDeletionAfterAFailedCreationKeepsAForeignVolume`.
+**Cost.** Each creation with a plugin lists that plugin's volumes. If the list fails, `volume rm` later keeps the new volume, and the agent's log says so.
+
+**What remains.** If the plugin returns before the replica is placed again, the agent takes the volume for its own interrupted creation, and the task uses its data. The cluster never deletes it.
+
+**Tests.** `TestDeletionAfterAFailedCreationKeepsAForeignVolume` and `TestDockerOwnsAPluginVolumeOnlyIfThePluginHasConfirmedItsAbsence`.
 
 **Test of the remainder.** `TestRetriedCreationRefusesAForeignVolume` is expected to fail.

@@ -42,6 +42,8 @@ type volumeRequest struct {
 	isSharedPlugin bool
 	// resistsPrune adds sizeOption to a new volume that has no other option.
 	resistsPrune bool
+	// isDeletable is set if the owner label lets `volume rm` delete the volume.
+	isDeletable bool
 }
 
 func describeVolume(request driver.Task, index int) volumeRequest {
@@ -167,6 +169,10 @@ func (d *Driver) createVolume(ctx context.Context, request volumeRequest) (*volu
 	}
 	if !request.UsesPlugin() {
 		return d.createLocalVolume(ctx, createOptions)
+	}
+	if request.isDeletable && !d.isAbsentFromPlugin(ctx, request.Mount) {
+		d.config.Logger.Warn("the plugin has not confirmed that the volume is new, so `volume rm` will keep its data", "volume", request.Source)
+		createOptions.Labels = nil
 	}
 	created, err := d.getEngine().VolumeCreate(ctx, createOptions)
 	return &created.Volume, err

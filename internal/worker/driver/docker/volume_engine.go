@@ -48,7 +48,7 @@ func (e volumeEngine) IsCreatedByWorker(ctx context.Context, name string) (bool,
 func (e volumeEngine) CreateVolume(ctx context.Context, specMount *api.Mount) error {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
-	return shortenEngineError(e.ensureVolume(ctx, volumeRequest{Mount: specMount, isAdopted: true, resistsPrune: true}))
+	return shortenEngineError(e.ensureVolume(ctx, volumeRequest{Mount: specMount, isAdopted: true, resistsPrune: true, isDeletable: true}))
 }
 
 func (e volumeEngine) RemoveVolume(ctx context.Context, name string) error {
