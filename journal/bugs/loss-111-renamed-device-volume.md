@@ -6,8 +6,8 @@
 
 **Cause.** Only the name identified a named volume, so the rules saw two unrelated ones.
 
-**Fix.** From feature level 6, volumes are indexed by their location: a host path, a bound directory, a block device, or an export with its server. A new mount of a known location must state `volume`. See [the design](../volume-identity.md).
+**Fix.** From feature level 6, volumes are indexed by their location: a host path, a bound directory, a block device, or an export with its server. A new mount of a known location must state `volume`. For a local volume, that includes a location of the same command, because a backup could otherwise get another worker than its database. See [the design](../volume-identity.md).
 
 **Cost.** A stack that writes an export under a second name needs that key once. Each such volume has one more entry in a derived index.
 
-**Test.** `TestMountOfAKnownDeviceMustStateItsVolume`.
+**Tests.** `TestMountOfAKnownDeviceMustStateItsVolume` and `TestFirstDeployMustRelateTwoLocalVolumesOfOneDevice`.

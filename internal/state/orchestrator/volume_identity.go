@@ -67,7 +67,12 @@ func (a *volumeAdmission) checkLocation(s changedService, b *store.Binding) erro
 		// No rule places or delays the task because of this mount.
 		return nil
 	}
-	for other := range a.before.Catalog.ListPatternsAtLocation(b) {
+	// Two new local volumes could get different workers. Services that are deployed together may write one export under two names.
+	catalog := &a.store.Catalog
+	if b.IsShared {
+		catalog = &a.before.Catalog
+	}
+	for other := range catalog.ListPatternsAtLocation(b) {
 		if err := a.charge(mountCheckCost); err != nil {
 			return err
 		}
@@ -75,7 +80,7 @@ func (a *volumeAdmission) checkLocation(s changedService, b *store.Binding) erro
 			continue
 		}
 		relation := "leads to the same directory or device"
-		if v := a.before.Catalog.FindFirstVolume(other); v != nil && b.DescribeDifference(v.Definition, 1) != "" {
+		if v := catalog.FindFirstVolume(other); v != nil && b.DescribeDifference(v.Definition, 1) != "" {
 			relation += ", and needs its previous mount type and options"
 		}
 		return a.rejectAmbiguousMount(s.Service, b, other, relation)

@@ -138,11 +138,30 @@ func TestMountOfAKnownDeviceMustStateItsVolume(t *testing.T) {
 		},
 		"another directory": {existing: listMountingSpec("old", formatBind("first", "/srv/db")), deployed: listMountingSpec("new", formatBind("second", "/srv/db2"))},
 		"two names in one file, deployed again": {
-			existing: listMountingSpec("old", formatBind("first", "/srv/db"), formatBind("second", "/srv/db")), removed: old,
+			existing: listMountingSpec("old", formatBind("first", "/srv/db")+`volume: "first"`, formatBind("second", "/srv/db")+`volume: "second"`), removed: old,
 			deployed: listMountingSpec("old", formatBind("first", "/srv/db"), formatBind("second", "/srv/db")), message: `could mean volume "second"`, keepsData: true,
 			remedy: listMountingSpec("old", formatBind("first", "/srv/db")+`volume: "first"`, formatBind("second", "/srv/db")+`volume: "second"`),
 		},
 	})
+}
+
+func TestFirstDeployMustRelateTwoLocalVolumesOfOneDevice(t *testing.T) {
+	writer, reader := formatDeviceMount("first", "none", "bind", "/srv/db"), formatDeviceMount("second", "none", "bind", "/srv/db")+" read_only: true"
+	require.NoError(t, newContainerSimulation(level5Reporter{t}, 2).tryDeployWithRemovals(nil, makeMountingSpec("db", 1, writer), makeMountingSpec("backup", 1, reader)))
+
+	s := newContainerSimulation(t, 2)
+	err := s.tryDeployWithRemovals(nil, makeMountingSpec("db", 1, writer), makeMountingSpec("backup", 1, reader))
+	s.requireRejection(err, api.ResultCode_RESULT_CODE_CONFLICT, `service "db": the mount at`)
+	require.ErrorContains(t, err, `could mean volume "second", which leads to the same directory or device`)
+	s.deployTogether(makeMountingSpec("db", 1, writer+` volume: "second"`), makeMountingSpec("backup", 1, reader))
+	require.Equal(t, s.getCopyOfSlot("db", 1), s.getCopyOfSlot("backup", 1))
+
+	for _, mounts := range [][2]string{
+		{formatDeviceMount("first", "nfs", "addr=files", ":/db"), formatDeviceMount("second", "nfs", "addr=files", ":/db")},
+		{formatDeviceMount("first", "none", "bind", "/srv/a"), formatDeviceMount("second", "none", "bind", "/srv/b")},
+	} {
+		require.NoError(t, newContainerSimulation(t, 2).tryDeployWithRemovals(nil, makeMountingSpec("a", 1, mounts[0]), makeMountingSpec("b", 1, mounts[1])))
+	}
 }
 
 func TestExternalMountOfTheClustersOwnVolumeMustStateIt(t *testing.T) {
