@@ -265,18 +265,21 @@ func (o currentMoveRules) startMovedReplicas(move *statepb.MoveRecord, replicas 
 	}
 }
 
-// releaseReplicas guarantees the source to the replicas that move has stopped, and to those in a restart delay, which could restart
-// there while it lasted.
+// releaseReplicas guarantees the source to the replicas that move has stopped, and to those that could have started there before the
+// stop: the ones in a restart delay, and the ones that were added since.
 func (o currentMoveRules) releaseReplicas(move *statepb.MoveRecord) {
 	o.reconcileStandbyTasks(store.CloneMove(move), nil, false)
 	source, _ := o.store.GetMoveWorkers(move)
 	for _, replica := range o.listMovedReplicas(o.listMovedGroups(move), source) {
 		s := o.store.FindService(replica.serviceID)
 		sl := s.GetSlot(replica.slot)
-		if sl == nil || sl.TaskID != 0 || store.GetWorkerIndex(o.store.LocateNewestTask(sl).ID) != source.Index {
+		if sl == nil || sl.TaskID != 0 {
 			continue
 		}
-		if sl.Phase == store.PhaseDelayed || bytes.Equal(sl.Cause.GetCommandId(), move.Cause.GetCommandId()) {
+		hasLeftSource := store.GetWorkerIndex(o.store.LocateNewestTask(sl).ID) == source.Index &&
+			(sl.Phase == store.PhaseDelayed || bytes.Equal(sl.Cause.GetCommandId(), move.Cause.GetCommandId()))
+		isSuspended := move.Order.Phase != api.MovePhase_MOVE_PHASE_COPYING && sl.PredecessorID == 0 && replica.revision.Placement.Admits(source.Terms)
+		if hasLeftSource || isSuspended {
 			o.store.GuaranteeWorker(o.store.EditService(s.GetIndex()), replica.slot, source.Index, sl.Reservation)
 		}
 	}

@@ -129,6 +129,18 @@ func TestCancelledMoveRestartsItsTasksOnASourceThatTakesNoOthers(t *testing.T) {
 	}
 }
 
+func TestCancelledMoveOfADrainStartsAReplicaThatWasAddedAfterTheStop(t *testing.T) {
+	s := newMoveSimulation(t)
+	s.setAvailability("worker-0", drain)
+	s.beginMove()
+	s.advanceMove(api.MovePhase_MOVE_PHASE_FINISHING)
+	s.scaleService("db", 0)
+	s.scaleService("db", 1)
+	s.cancelDataMove()
+	s.runMoves(5, nil)
+	require.Equal(t, []string{"worker-0 v1 100"}, s.listServingTasks())
+}
+
 func TestTaskThatCrashesDuringTheMoveOfADrainRestartsOnTheSource(t *testing.T) {
 	for _, isCancelled := range []bool{false, true} {
 		s := newMoveSimulation(t)
