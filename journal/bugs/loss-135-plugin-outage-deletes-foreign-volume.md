@@ -10,11 +10,12 @@
 [no volume of a plugin](loss-130-copy-removal-deletes-plugin-data.md) at all.
 
 If the plugin returns inside the engine's creation, the engine puts the requested label on the existing volume. The worker therefore asks for the label only if the plugin has just listed its volumes without that name.
+A repeated creation that finds a volume without the label reports it as foreign.
 
 **Cost.** Each creation with a plugin lists that plugin's volumes. If the list fails, `volume rm` later keeps the new volume, and the agent's log says so.
 
-**What remains.** If the plugin returns before the replica is placed again, the agent takes the volume for its own interrupted creation, and the task uses its data. The cluster never deletes it.
+**What remains.** If the plugin returns inside the engine's creation, the task still uses the existing volume, which the cluster never deletes. Refusing every creation without a list would stop a plugin that cannot list at all.
 
-**Tests.** `TestDeletionAfterAFailedCreationKeepsAForeignVolume` and `TestDockerOwnsAPluginVolumeOnlyIfThePluginHasConfirmedItsAbsence`.
+**Tests.** `TestDeletionAfterAFailedCreationKeepsAForeignVolume`, `TestRetriedCreationRefusesAForeignVolume` and `TestDockerOwnsAPluginVolumeOnlyIfThePluginHasConfirmedItsAbsence`.
 
-**Test of the remainder.** `TestRetriedCreationRefusesAForeignVolume` is expected to fail.
+**Test of the remainder.** The subtest `refusal` of the last one is expected to fail.

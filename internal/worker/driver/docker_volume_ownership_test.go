@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/internal/verify/knownissue"
 )
 
 func TestDockerOwnsAPluginVolumeOnlyIfThePluginHasConfirmedItsAbsence(t *testing.T) {
@@ -50,7 +51,14 @@ func TestDockerOwnsAPluginVolumeOnlyIfThePluginHasConfirmedItsAbsence(t *testing
 		if isFailing.Store(isForeign); isForeign {
 			names.Store(name, true)
 		}
-		require.NoError(t, engine.CreateVolume(t.Context(), &api.Mount{Source: name, VolumeDriver: pluginName}))
+		err := engine.CreateVolume(t.Context(), &api.Mount{Source: name, VolumeDriver: pluginName})
+		if isForeign {
+			t.Run("refusal", func(t *testing.T) {
+				knownissue.ExpectFailure(t, "LOSS-135", lo.Validate(err != nil, "the creation has accepted a volume that existed before"))
+			})
+		} else {
+			require.NoError(t, err)
+		}
 		require.Equal(t, !isForeign, lo.Must(engine.IsCreatedByWorker(t.Context(), name)), name)
 		lo.Must(shared.engine.VolumeRemove(t.Context(), name, client.VolumeRemoveOptions{}))
 	}

@@ -45,3 +45,12 @@ func TestDeletionAfterAFailedCreationKeepsAForeignVolume(t *testing.T) {
 	require.NoError(t, f.deleteCopy(1))
 	require.True(t, f.engine.names["data"])
 }
+
+func TestRetriedCreationRefusesAForeignVolume(t *testing.T) {
+	f := newFixture(t)
+	f.engine.createError = errors.New("the plugin does not respond")
+	require.Error(t, f.createCopy(1, pluginVolume))
+	f.engine.createError, f.engine.names["data"], f.engine.foreignNames = nil, true, map[string]bool{"data": true}
+	require.ErrorIs(t, f.createCopy(1, pluginVolume), ErrForeign)
+	require.NoError(t, f.ExecuteOrder(t.Context(), createOrder(2, pluginVolume, true, true)), "an administrator adopts the volume")
+}

@@ -1,6 +1,7 @@
 package volumestore
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -73,9 +74,11 @@ func (s *Store) addCopy(ctx context.Context, order *statepb.CopyOrder, hasIntent
 		err = s.checkData(ctx, copyID, file)
 	case !isDeletable(origin):
 		err = s.requireExisting(ctx, origin)
-	case hasIntent || origin.MountsDevice() || statepb.IsMigratedCopy(copyID):
+	case origin.MountsDevice() || statepb.IsMigratedCopy(copyID):
 		// A task of feature level 4 may be creating the volume of a migrated copy at the same time.
 		err = s.config.Engine.CreateVolume(ctx, origin)
+	case hasIntent:
+		err = s.resumeCreation(ctx, order, origin)
 	default:
 		err = s.createData(ctx, order, file)
 	}
@@ -148,6 +151,23 @@ func (s *Store) createData(ctx context.Context, order *statepb.CopyOrder, file *
 		return fmt.Errorf("the engine's volume %s is the copy %s; select or remove that copy", origin.Source, api.FormatCopyID(otherID))
 	}
 	if err := s.writeMarker(copyID, file); err != nil {
+		return err
+	}
+	return s.config.Engine.CreateVolume(ctx, origin)
+}
+
+// resumeCreation repeats the creation of the engine's volume of origin. The first attempt may have missed an existing volume, because the
+// engine denies those of a plugin that fails.
+func (s *Store) resumeCreation(ctx context.Context, order *statepb.CopyOrder, origin *api.Mount) error {
+	exists, err := s.config.Engine.HasVolume(ctx, origin)
+	if exists && origin.UsesPlugin() && !order.MayAdopt {
+		var isCreated bool
+		if isCreated, err = s.config.Engine.IsCreatedByWorker(ctx, origin.Source); err == nil && !isCreated {
+			// The marker of the intent would cover the volume, and so prevent its adoption. Without a file, only that marker is deleted.
+			return cmp.Or(s.deleteCopy(ctx, order, nil), fmt.Errorf("%w: %s", ErrForeign, origin.Source))
+		}
+	}
+	if err != nil {
 		return err
 	}
 	return s.config.Engine.CreateVolume(ctx, origin)
