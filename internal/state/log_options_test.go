@@ -20,14 +20,14 @@ func TestUnboundedLogOptionNeedsAGrant(t *testing.T) {
 	c.applyOperations(buildAddContainerWorker("engine"), buildUpdateGrant("granted", "log-driver:json-file", ""))
 	for _, option := range []string{
 		"tag=web", "tag={{.ImageName}}/{{ .Name }}/{{.ID}}", "max-size=10m", "max-size=200K", "max-size=1.5 MiB", "max-size=1g", "max-size=1000",
-		"max-file=100", "max-buffer-size=32m", "mode=non-blocking", "labels=team,stage",
+		"max-file=100", "max-buffer-size=32m", "mode=blocking", "labels=team,stage",
 	} {
 		c.applyOperations(buildLogOptionDeploy("web", option))
 	}
 	for _, option := range []string{
 		`tag={{pad "x" 200000000 0}}`, `tag={{.Name}}{{printf "%999999d" 1}}`, "tag={{range 1000000000}}x{{end}}", "tag={{{{.Name}}",
 		"tag=" + strings.Repeat("x", 257), "max-size=1.1g", "max-size=1t", "max-size=-1", "max-size=1e12", "max-size=1.0e12", "max-file=101",
-		"max-buffer-size=33m", "future-option=1",
+		"max-buffer-size=33m", "mode=non-blocking", "future-option=1",
 	} {
 		c.expectResult("root", codeDenied, "quorate grant add web log-driver:json-file", buildLogOptionDeploy("web", option))
 		c.applyOperations(buildLogOptionDeploy("granted", option))

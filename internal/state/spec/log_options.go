@@ -37,8 +37,11 @@ func isSafeLogOption(key, value string) bool {
 		return false
 	}
 	switch key {
-	case "compress", "mode", "labels", "labels-regex", "env", "env-regex":
+	case "compress", "labels", "labels-regex", "env", "env-regex":
 		return true
+	case "mode":
+		// The buffer of the mode non-blocking counts only the bytes of lines, so max-buffer-size does not bound its memory.
+		return value == "" || value == "blocking"
 	case "tag":
 		return isSafeLogTag(value)
 	case "max-size":
