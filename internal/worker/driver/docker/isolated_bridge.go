@@ -2,11 +2,19 @@ package docker
 
 import (
 	"context"
+	"encoding/binary"
 	"fmt"
+	"hash/crc32"
+	"maps"
+	"net"
+	"net/netip"
+	"slices"
 	"sync"
 
 	"github.com/moby/moby/api/types/container"
+	"github.com/moby/moby/api/types/network"
 	"github.com/moby/moby/client"
+	"github.com/samber/lo"
 )
 
 // A container that cannot be attached to the router uses a bridge of the engine on which containers do not reach each other. The
@@ -17,7 +25,18 @@ const (
 	isolatedBridgeLabel = "quorate.isolated"
 	// interContainerOption is the option of the engine's bridge driver that permits traffic between the containers of a bridge.
 	interContainerOption = "com.docker.network.bridge.enable_icc"
+	// isolatedBridgePrefixLength gives a bridge more addresses than the 1,023 ports that Linux permits.
+	isolatedBridgePrefixLength = 20
 )
+
+// isolatedBridgeRange is reserved for benchmarks (RFC 2544). The engine's built-in pools are private ranges that a site may route, and
+// --bip keeps only the default bridge out of them.
+var isolatedBridgeRange = netip.MustParsePrefix("198.18.0.0/15")
+
+// inheritedBridgeOptions hold the engine's --mtu, --ip and --ip-masq, which it applies only to its default bridge.
+var inheritedBridgeOptions = []string{
+	"com.docker.network.driver.mtu", "com.docker.network.bridge.host_binding_ipv4", "com.docker.network.bridge.enable_ip_masquerade",
+}
 
 // isolatedBridgeMutex keeps concurrent preparations from creating a bridge each.
 var isolatedBridgeMutex sync.Mutex
@@ -39,19 +58,62 @@ func (d *Driver) attachToIsolatedBridge(ctx context.Context, host *container.Hos
 func (d *Driver) ensureIsolatedBridge(ctx context.Context) (name string, _ error) {
 	isolatedBridgeMutex.Lock()
 	defer isolatedBridgeMutex.Unlock()
-	listed, err := d.getEngine().NetworkList(ctx, client.NetworkListOptions{Filters: client.Filters{}.Add("label", isolatedBridgeLabel)})
+	listed, err := d.getEngine().NetworkList(ctx, client.NetworkListOptions{})
 	if err != nil {
 		return "", err
 	}
+	options := map[string]string{interContainerOption: "false"}
 	for _, bridge := range listed.Items {
-		if bridge.Options[interContainerOption] == "false" {
+		if bridge.Name == network.NetworkBridge {
+			maps.Copy(options, lo.PickByKeys(bridge.Options, inheritedBridgeOptions))
+		}
+	}
+	for _, bridge := range listed.Items {
+		hasOptions := maps.Equal(lo.PickByKeys(bridge.Options, append(lo.Keys(options), inheritedBridgeOptions...)), options)
+		if bridge.Labels[isolatedBridgeLabel] != "" && hasOptions {
 			return bridge.Name, nil
 		}
 	}
-	// Engines before 25 accept two networks with one name, which is then ambiguous.
-	name = "quorate-isolated-" + d.owner
+	addressing, err := d.selectBridgeAddressing(ctx, listed.Items)
+	if err != nil {
+		return "", err
+	}
+	// The options of a network are immutable, so other settings of the engine need another bridge. Engines before 25 accept two networks
+	// with one name, which is then ambiguous.
+	name = fmt.Sprintf("quorate-isolated-%s-%08x", d.owner, crc32.ChecksumIEEE(fmt.Append(nil, options)))
 	_, err = d.getEngine().NetworkCreate(ctx, name, client.NetworkCreateOptions{
-		Driver: "bridge", Options: map[string]string{interContainerOption: "false"}, Labels: map[string]string{isolatedBridgeLabel: "true"},
+		Driver: "bridge", Options: options, IPAM: addressing, Labels: map[string]string{isolatedBridgeLabel: "true"},
 	})
 	return name, err
+}
+
+// selectBridgeAddressing returns nil if the engine has configured address pools. Otherwise it returns the first subnet of isolatedBridgeRange
+// that neither networks nor the machine's interfaces use.
+func (d *Driver) selectBridgeAddressing(ctx context.Context, networks []network.Summary) (*network.IPAM, error) {
+	engine, err := d.getEngine().Info(ctx, client.InfoOptions{})
+	if err != nil || len(engine.Info.DefaultAddressPools) > 0 {
+		return nil, err
+	}
+	interfaceAddresses, err := net.InterfaceAddrs()
+	if err != nil {
+		return nil, err
+	}
+	var usedPrefixes []netip.Prefix
+	for _, address := range interfaceAddresses {
+		// An invalid prefix overlaps nothing.
+		prefix, _ := netip.ParsePrefix(address.String())
+		usedPrefixes = append(usedPrefixes, prefix)
+	}
+	for _, existing := range networks {
+		for _, config := range existing.IPAM.Config {
+			usedPrefixes = append(usedPrefixes, config.Subnet)
+		}
+	}
+	for address := isolatedBridgeRange.Addr().As4(); isolatedBridgeRange.Contains(netip.AddrFrom4(address)); {
+		if subnet := netip.PrefixFrom(netip.AddrFrom4(address), isolatedBridgePrefixLength); !slices.ContainsFunc(usedPrefixes, subnet.Overlaps) {
+			return &network.IPAM{Config: []network.IPAMConfig{{Subnet: subnet}}}, nil
+		}
+		binary.BigEndian.PutUint32(address[:], binary.BigEndian.Uint32(address[:])+1<<(32-isolatedBridgePrefixLength))
+	}
+	return nil, fmt.Errorf("the range %s is in use; set default-address-pools in the engine's configuration", isolatedBridgeRange)
 }
