@@ -46,11 +46,12 @@ func (s plannedState) findMissingPrerequisite(task *Attachment) string {
 }
 
 // WaitForPrerequisites returns when the router has the networks and the tunnel that task needs. AddTask has got task.
+// An offline restart continues with the copies that its earlier run had, because no manager can send another.
 func (r *Router) WaitForPrerequisites(ctx context.Context, task *Attachment) error {
 	findMissing := func() string {
 		r.mutex.Lock()
 		defer r.mutex.Unlock()
-		if !r.hasPoller {
+		if !r.hasPoller || task.IsRestart {
 			return ""
 		}
 		if index := slices.IndexFunc(r.uncheckedNetworks, task.isMemberOf); index >= 0 {

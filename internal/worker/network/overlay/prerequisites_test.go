@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"os"
 	"testing"
+	"time"
 
 	"github.com/samber/lo"
 	"github.com/stretchr/testify/require"
@@ -70,6 +71,19 @@ func TestTaskWaitsForItsTunnelItsNetworkAndTheGuests(t *testing.T) {
 	}
 	writeView(t, router, discovery.View{routesSelection: routes, network: withGuests, guests: nil})
 	require.NoError(t, <-result)
+}
+
+func TestOfflineRestartDoesNotWaitForNewGuests(t *testing.T) {
+	router := openPolledRouter(t)
+	withGuests := (*directory.Node)(nil).Set(directory.GuestsName, nil, createScopeContent("guest", 1))
+	withGuests.Seal(0)
+	member := &Attachment{Address: ConvertAddress(getTaskAddress(0, 2)), Networks: []string{"public"}, IsRestart: true}
+	router.AddTask(1, member)
+	writeView(t, router, discovery.View{routesSelection: createRoutes(router.GetTunnel()), {Scope: "public"}: withGuests})
+	require.Contains(t, router.planned.findMissingPrerequisite(member), directory.GetGuestScope("public"))
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	require.NoError(t, router.WaitForPrerequisites(ctx, member))
 }
 
 func TestExitedTaskKeepsItsNetworksAndItsSwarmViewUntilItIsReleased(t *testing.T) {

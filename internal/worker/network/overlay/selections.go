@@ -62,7 +62,8 @@ func (r *Router) retainGrownNetworks(view discovery.View) discovery.View {
 func (r *Router) ListSelections() []directory.Selection {
 	r.mutex.Lock()
 	view, isUsed := r.receivedView, map[string]bool{}
-	for _, attachment := range r.listAttachments() {
+	attachments := r.listAttachments()
+	for _, attachment := range attachments {
 		for _, scope := range attachment.listFollowedScopes(view) {
 			isUsed[scope] = true
 		}
@@ -85,7 +86,8 @@ func (r *Router) ListSelections() []directory.Selection {
 	for _, name := range append(unused, expired...) {
 		requests.RemoveRequest(name)
 	}
-	return append(selections, selected...)
+	selected = lo.Union(selected, listPrecedingNames(attachments, view))
+	return append(selections, selected[:min(len(selected), maxRequestedNames)]...)
 }
 
 // listFollowedScopes returns the scopes that the worker must follow for the task, as far as view shows them.

@@ -91,7 +91,7 @@ func (h *handler) buildResponse(source netip.Addr, client Client, query *dns.Msg
 	found, isCertain := h.findAnswer(client.Networks, name)
 	response := new(dns.Msg).SetReply(query)
 	response.RecursionAvailable = true
-	if found != nil && found.mayBeHidden {
+	if found != nil && found.isAmbiguous {
 		response.Rcode = dns.RcodeServerFailure
 		return response
 	}
@@ -144,8 +144,11 @@ type answer struct {
 	isPartial bool
 	// scope is the network that has the name. It is empty if no other network can take precedence.
 	scope string
-	// mayBeHidden is set if the name is pending on a network that precedes scope, where it may belong to another service.
-	mayBeHidden bool
+	// serviceName is the NAME of a query for NAME, tasks.NAME or peers.NAME. It is empty if the query names a network or a task.
+	serviceName string
+	// mayBeHidden is set if anything that the lookup has read is pending on a network that precedes scope. isAmbiguous is set if that
+	// includes serviceName, which may belong to another service there.
+	mayBeHidden, isAmbiguous bool
 }
 
 func (a *answer) listRecords(question dns.Question) (records []dns.RR) {
@@ -201,7 +204,9 @@ func (l *lookup) findAnswer(name string) *answer {
 		if prefix, isQualified := strings.CutSuffix(name, "."+strings.ToLower(suffix)); isQualified && found == nil {
 			single := lookup{directory: l.directory, networks: []string{network}}
 			var qualifiedHosts []netip.Addr
-			found, qualifiedHosts = single.findUnqualified(prefix)
+			if found, qualifiedHosts = single.findUnqualified(prefix); found != nil {
+				found.serviceName = ""
+			}
 			if l.pending = append(l.pending, single.pending...); len(hosts) == 0 {
 				hosts = qualifiedHosts
 			}
@@ -213,9 +218,12 @@ func (l *lookup) findAnswer(name string) *answer {
 	}
 	if found != nil {
 		earlierScopes := l.networks[:max(slices.Index(l.networks, found.scope), 0)]
-		found.mayBeHidden = slices.ContainsFunc(l.pending, func(missing directory.Selection) bool {
-			return slices.Contains(earlierScopes, missing.Scope)
-		})
+		for _, missing := range l.pending {
+			if slices.Contains(earlierScopes, missing.Scope) {
+				found.mayBeHidden = true
+				found.isAmbiguous = found.isAmbiguous || found.serviceName != "" && (missing.Name == "" || missing.Name == found.serviceName)
+			}
+		}
 	}
 	return found
 }
@@ -224,7 +232,7 @@ func (l *lookup) findAnswer(name string) *answer {
 func (l *lookup) findUnqualified(name string) (_ *answer, hosts []netip.Addr) {
 	record, scope := l.findName(name)
 	if len(record.Services) > 0 {
-		return &answer{addresses: record.Services, scope: scope}, nil
+		return &answer{addresses: record.Services, scope: scope, serviceName: name}, nil
 	}
 	hosts = record.Hosts
 	if label, service, _ := strings.Cut(name, "."); service != "" && (label == "tasks" || label == "peers") {
@@ -235,9 +243,9 @@ func (l *lookup) findUnqualified(name string) (_ *answer, hosts []netip.Addr) {
 		switch {
 		case len(record.Services) == 0:
 		case label == "tasks":
-			return &answer{addresses: record.Tasks, isPartial: isPartial, scope: scope}, nil
+			return &answer{addresses: record.Tasks, isPartial: isPartial, scope: scope, serviceName: service}, nil
 		default:
-			return &answer{addresses: record.Peers, isPartial: isPartial, scope: scope}, nil
+			return &answer{addresses: record.Peers, isPartial: isPartial, scope: scope, serviceName: service}, nil
 		}
 	}
 	for _, network := range l.networks {

@@ -67,6 +67,25 @@ func TestNameOfALaterNetworkWaitsForTheEarlierOnes(t *testing.T) {
 	}
 }
 
+func TestNameOfALaterNetworkResolvesWithoutTheAgent(t *testing.T) {
+	const address = "10.0.0.2"
+	for _, query := range []string{"db.", "tasks.db.", "task-7.", "redis.private.", "tasks.redis.private."} {
+		synctest.Test(t, func(t *testing.T) {
+			records := Directory(t.TempDir())
+			writeRecords(t, NewWriter(records), map[Key]any{
+				GetClientKey(netip.MustParseAddr("127.0.0.1")): Client{Networks: []string{"front", "private"}},
+				GetNetworkKey("front"):                         Network{IsLarge: true}, GetNameKey("front", "db"): Name{},
+				GetNetworkKey("private"): Network{}, GetTaskKey("private", "task-7"): Name{Hosts: listAddresses(address)},
+				GetNameKey("private", "db"): createServiceRecord(address), GetNameKey("private", "redis"): createServiceRecord(address),
+			})
+			recorder := &recordingWriter{}
+			newHandler(records, nil).ServeDNS(recorder, new(dns.Msg).SetQuestion(query, dns.TypeA))
+			require.Len(t, recorder.response.Answer, 1, query)
+			require.Equal(t, address, dns.Field(recorder.response.Answer[0], 1), query)
+		})
+	}
+}
+
 func TestNamesOfAGrownNetworkStayUntilItIsMarkedAsLarge(t *testing.T) {
 	records, networkKey, nameKey := Directory(t.TempDir()), GetNetworkKey("own"), GetNameKey("own", "redis")
 	writer := NewWriter(records)
