@@ -147,8 +147,10 @@ type Agent struct {
 	lacksSpec bool
 	// hasEndedRuns is set while advanceRestarts may have work.
 	hasEndedRuns bool
-	launcher     launcher
-	status       statusBatch
+	// unreadyRunDeadline is unreadyRunTimeout after the first pass under the current lease that found an unready run, or zero.
+	unreadyRunDeadline time.Time
+	launcher           launcher
+	status             statusBatch
 
 	store        storeAccess
 	orders       copyOrders

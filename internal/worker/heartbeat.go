@@ -35,7 +35,7 @@ func (a *Agent) createHeartbeat(s *managerStream, read bool, now time.Time) *wor
 	if getAppliedTunnel := a.launcher.traits.GetAppliedTunnel; getAppliedTunnel != nil {
 		heartbeat.AppliedTunnel = getAppliedTunnel()
 	}
-	heartbeat.Problem = a.launcher.traits.GetProblem()
+	heartbeat.Problem, heartbeat.HasUnreadyRun = a.launcher.traits.GetProblem(), a.hasUnreadyRuns()
 	heartbeat.UnresponsiveManagers = a.guard.GetUnresponsiveManagers(now)
 	return heartbeat
 }
@@ -50,10 +50,10 @@ func (a *Agent) receiveHeartbeatReply(s *managerStream, reply *workerpb.Heartbea
 	*slot, a.dialErrors[s.index] = sentHeartbeat{}, nil
 	s.replyDelay, s.waitingSince = now.Sub(sent.sentAt), time.Time{}
 	s.claimedCounter, s.clockMs, s.clockReceivedAt = reply.ChangeCounter, reply.ClockMs, now
-	a.peers[s.index].featureLevel = reply.FeatureLevel
+	a.peers[s.index].featureLevel, a.peers[s.index].isOrchestrationPaused = reply.FeatureLevel, reply.IsOrchestrationPaused
 	a.revocations.recordClaim(s.index, reply.RevokedAdministrators)
 	a.guard.RecordHeartbeatReply(s.index, reply, sent.sentAt, now)
-	if a.hasEndedRuns {
+	if a.hasEndedRuns || !a.unreadyRunDeadline.IsZero() {
 		a.requestReconcile()
 	}
 	if sent.followsFinalStatus {
@@ -82,6 +82,9 @@ func (a *Agent) sendHeartbeats() {
 	}
 	now := time.Now()
 	leaseError := a.guard.CheckLease(now)
+	if leaseError != nil {
+		a.unreadyRunDeadline = time.Time{}
+	}
 	for _, s := range a.streams {
 		if s == nil {
 			continue

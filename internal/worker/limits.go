@@ -40,6 +40,8 @@ const (
 	maxReportedReplyDelay = time.Hour
 	// minRetryInterval is the first heartbeat interval while a read or a secret is outstanding. It then doubles.
 	minRetryInterval = 250 * time.Millisecond
+	// unreadyRunTimeout is how long a lease must last before an unready run fails. It is shorter than the managers' status wait.
+	unreadyRunTimeout = 10 * time.Second
 	// maxStatusDelay is how long task status updates are batched during a long sequence of driver calls.
 	maxStatusDelay = 5 * time.Millisecond
 	// directoryPollInterval is the time between directory requests. Two intervals and a round trip must fit into the

@@ -20,8 +20,9 @@ type peer struct {
 	// expectedCopies is the number of accepted changes of which the manager may still send its own copy.
 	expectedCopies int
 
-	// featureLevel is from the manager's last heartbeat reply.
-	featureLevel uint32
+	// featureLevel and isOrchestrationPaused are from the manager's last heartbeat reply.
+	featureLevel          uint32
+	isOrchestrationPaused bool
 	// startedTaskIDs is from the manager's last response to a read.
 	startedTaskIDs []uint64
 	// reachableSince is the time of the first stream since a dial failed, or zero.

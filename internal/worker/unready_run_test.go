@@ -1,11 +1,13 @@
 package worker
 
 import (
+	"cmp"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/quorate/quorate/internal/wire/workerpb"
 	"github.com/quorate/quorate/internal/worker/driver"
 )
 
@@ -45,6 +47,69 @@ func TestRestartedRunThatIsUnreadyWhenTheLeaseReturnsFails(t *testing.T) {
 		advanceClock(time.Second)
 		require.EqualValues(t, driver.ExitCodeUnknown, c.getStatusUpdate(0, 1).GetExitCode())
 		require.Equal(t, errUnreadyRun.Error(), c.getStatusUpdate(0, 1).GetMessage())
+	})
+}
+
+func TestUnreadyRunOutlastsBriefLeases(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, c *fakeCluster) {
+		c.restartAsUnreadyRun()
+		for range 3 {
+			c.setReachable(true, allManagers...)
+			for !c.hasLease() {
+				advanceClock(100 * time.Millisecond)
+			}
+			advanceClock(unreadyRunTimeout - 2*time.Second)
+			require.True(t, c.getLastHeartbeat(0).HasUnreadyRun)
+			c.setReachable(false, allManagers...)
+			advanceClock(time.Minute)
+			c.expectRunning(1)
+		}
+		c.crashFirstTask()
+		advanceClock(time.Minute)
+		c.expectStarts(1, 1, 1)
+	})
+}
+
+func (c *fakeCluster) hasLease() bool {
+	c.agent.mutex.Lock()
+	defer c.agent.mutex.Unlock()
+	return c.agent.guard.CheckLease(time.Now()) == nil
+}
+
+func (c *fakeCluster) getLastHeartbeat(managerIndex int) (heartbeat *workerpb.Heartbeat) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, request := range c.managers[managerIndex].requests {
+		heartbeat = cmp.Or(request.Heartbeat, heartbeat)
+	}
+	return heartbeat
+}
+
+func TestUnreadyRunContinuesWhileTwoManagersReportAPause(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, c *fakeCluster) {
+		c.restartAsUnreadyRun()
+		setPausedCount := func(pausedCount int) {
+			c.mutex.Lock()
+			defer c.mutex.Unlock()
+			for index, manager := range c.managers {
+				manager.tamper = func(response *workerpb.WorkerResponse) bool {
+					if response.Heartbeat != nil {
+						response.Heartbeat.IsOrchestrationPaused = index < pausedCount
+					}
+					return true
+				}
+			}
+		}
+		setPausedCount(2)
+		c.setReachable(true, allManagers...)
+		advanceClock(time.Minute)
+		c.expectRunning(1)
+		require.False(t, c.getStatusUpdate(0, 1).GetFailing())
+
+		setPausedCount(1)
+		advanceClock(5 * time.Second)
+		c.expectRunning()
+		require.False(t, c.getLastHeartbeat(0).HasUnreadyRun)
 	})
 }
 

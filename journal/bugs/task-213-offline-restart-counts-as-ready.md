@@ -12,6 +12,8 @@ If a run has not passed its check when the lease returns, the agent reports the 
 
 A status that takes readiness back would let the run continue. It would need a feature level, and every user of readiness in the state machine assumes that only a failure ends it.
 
+[TASK-227](task-227-brief-lease-stops-offline-restart.md) delays that stop.
+
 **Tests.** `TestRestartedTaskGetsConnectionsOnlyWhenItIsReady`, `TestRestartedRunThatIsUnreadyWhenTheLeaseReturnsFails`, `TestRestartedRunThatHasPassedItsHealthCheckContinues` and `TestAdoptedRunThatIsUnreadyFails`.
 
 **Cost.** A run that is still starting when the outage ends is replaced, as its task would have been without offline restarts. The drivers' records gain the optional field `was_healthy`.

@@ -19,6 +19,7 @@ func (d *Dispatcher) confirmLease(worker *workerStream, heartbeat *workerpb.Hear
 		ClockMs:       d.config.Now().UnixMilli(),
 		FeatureLevel:  committed.ActiveFeatureLevel(),
 
+		IsOrchestrationPaused: committed.IsOrchestrationPaused(),
 		RevokedAdministrators: d.ListRevokedAdministrators(),
 		RevokedLogReaders:     d.logReaders.listRevoked(committed),
 	}

@@ -36,6 +36,8 @@ type agentObservation struct {
 	suspendedUntil       time.Time
 	unresponsiveManagers uint32
 	hasLateReply         bool
+	// hasUnreadyRun is from the last heartbeat.
+	hasUnreadyRun bool
 	// leaseLostAt is the time of the first of the consecutive heartbeats that report no lease.
 	leaseLostAt time.Time
 	// reachedQuorumAt is the last scan at which the worker was not known to lack a lease by its own fault.
@@ -106,6 +108,7 @@ func (w *Witness) RecordHeartbeat(key certificate.PublicKey, instanceID uint64, 
 		o.leaseLostAt = now
 	}
 	o.lastSeenAt, o.suspendedUntil, o.unresponsiveManagers = now, time.Time{}, heartbeat.GetUnresponsiveManagers()
+	o.hasUnreadyRun = heartbeat.GetHasUnreadyRun()
 	o.condition.LacksEngine, o.problem = heartbeat.GetLacksEngine(), spec.NormalizeProblem(heartbeat.GetProblem())
 	kind := heartbeat.GetAppliedTunnel()
 	if o.tunnel != nil && kind != o.tunnel.AppliedKind && (kind == api.TunnelKind_TUNNEL_KIND_WIREGUARD || kind == api.TunnelKind_TUNNEL_KIND_VXLAN) {

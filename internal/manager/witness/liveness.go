@@ -60,7 +60,8 @@ func (w *Witness) ScanWorkers(committed *state.State, now time.Time) (isOverload
 		if observed.hasLateReply && lastSeenAge < overloadHeartbeatTimeout {
 			lateCount++
 		}
-		hasHeardAllWorkers = hasHeardAllWorkers && (workers.IsWorkerDown(index) || observed.lastSeenAt.After(w.statusWait.observedAt))
+		hasHeardAllWorkers = hasHeardAllWorkers &&
+			(workers.IsWorkerDown(index) || observed.lastSeenAt.After(w.statusWait.observedAt) && !observed.hasUnreadyRun)
 		timeout := w.overload.getHeartbeatTimeout(observed, now)
 		if workers.IsWorkerDown(index) {
 			if lastSeenAge <= recentHeartbeatAge && permitsLease(observed.unresponsiveManagers) && len(result.ResponsiveWorkers) < validity.MaxReportWorkers {

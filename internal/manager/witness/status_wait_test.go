@@ -50,3 +50,19 @@ func TestStatusIsCompleteAfterALaterHeartbeatOfEachWorkerAndAllStatusUpdates(t *
 	require.False(t, last.IsStatusIncomplete)
 	require.Len(t, last.StatusUpdates, 1)
 }
+
+func TestStatusIsIncompleteWhileAWorkerHasAnUnreadyRun(t *testing.T) {
+	r, now := newReporter(t, 1), time.Now()
+	require.NoError(t, r.witness.BindAgent(r.key, &workerpb.AgentDescription{InstanceId: 5}, now))
+	r.chain.Apply(&api.Operation{Kind: &api.Operation_PauseOrchestration{PauseOrchestration: &api.PauseOrchestration{}}})
+	r.chain.Apply(&api.Operation{Kind: &api.Operation_ResumeOrchestration{ResumeOrchestration: &api.ResumeOrchestration{}}})
+	r.witness.ScanWorkers(r.chain.State, now)
+	for index, hasUnreadyRun := range []bool{true, false} {
+		now = now.Add(time.Second)
+		require.NoError(t, r.witness.RecordHeartbeat(r.key, 5, &workerpb.Heartbeat{HasUnreadyRun: hasUnreadyRun}, now))
+		r.witness.ScanWorkers(r.chain.State, now)
+		draft := Draft{Committed: r.chain.State, Sequence: r.sequence + uint64(index) + 1, ProposedSequence: r.proposedSequence}
+		r.witness.CollectStatusUpdates(draft)
+		require.Equal(t, hasUnreadyRun, r.witness.IsStatusIncomplete(draft))
+	}
+}

@@ -893,6 +893,8 @@ type Heartbeat struct {
 	Problem     *api.WorkerProblem `protobuf:"bytes,11,opt,name=problem,proto3" json:"problem,omitempty"`
 	// WorkerTunnel.applied_kind. It is unspecified in the first seconds of an agent.
 	AppliedTunnel api.TunnelKind `protobuf:"varint,12,opt,name=applied_tunnel,json=appliedTunnel,proto3,enum=quorate.v1.TunnelKind" json:"applied_tunnel,omitempty"`
+	// The managers count a task as ready whose offline restart is not, and the agent has yet to report that. It prolongs a status wait.
+	HasUnreadyRun bool `protobuf:"varint,13,opt,name=has_unready_run,json=hasUnreadyRun,proto3" json:"has_unready_run,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -983,6 +985,13 @@ func (x *Heartbeat) GetAppliedTunnel() api.TunnelKind {
 	return api.TunnelKind(0)
 }
 
+func (x *Heartbeat) GetHasUnreadyRun() bool {
+	if x != nil {
+		return x.HasUnreadyRun
+	}
+	return false
+}
+
 // HeartbeatReply confirms that epoch is current.
 type HeartbeatReply struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -998,8 +1007,10 @@ type HeartbeatReply struct {
 	RevokedAdministrators []uint32 `protobuf:"varint,30,rep,packed,name=revoked_administrators,json=revokedAdministrators,proto3" json:"revoked_administrators,omitempty"`
 	// The keys that have no rights now, but an unexpired log grant or exec grant.
 	RevokedLogReaders [][]byte `protobuf:"bytes,31,rep,name=revoked_log_readers,json=revokedLogReaders,proto3" json:"revoked_log_readers,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The managers replace no task at present. Releases up to 0.5.0 omit it.
+	IsOrchestrationPaused bool `protobuf:"varint,16,opt,name=is_orchestration_paused,json=isOrchestrationPaused,proto3" json:"is_orchestration_paused,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *HeartbeatReply) Reset() {
@@ -1079,6 +1090,13 @@ func (x *HeartbeatReply) GetRevokedLogReaders() [][]byte {
 		return x.RevokedLogReaders
 	}
 	return nil
+}
+
+func (x *HeartbeatReply) GetIsOrchestrationPaused() bool {
+	if x != nil {
+		return x.IsOrchestrationPaused
+	}
+	return false
 }
 
 // WorkerStatus carries task status updates. The first one on a stream is complete, and later ones hold changes.
@@ -1456,7 +1474,7 @@ const file_internal_wire_workerpb_worker_proto_rawDesc = "" +
 	"\tdirectory\x18\f \x01(\v2\x1b.quorate.v1.DirectoryUpdateR\tdirectory\x12#\n" +
 	"\rexec_offer_id\x18\xbe\x01 \x01(\x06R\vexecOfferId\x12=\n" +
 	"\n" +
-	"swarm_view\x18\xd2\x01 \x01(\v2\x1d.quorate.v1.SwarmViewResponseR\tswarmView\"\xcc\x02\n" +
+	"swarm_view\x18\xd2\x01 \x01(\v2\x1d.quorate.v1.SwarmViewResponseR\tswarmView\"\xf4\x02\n" +
 	"\tHeartbeat\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x12\n" +
 	"\x04read\x18\x02 \x01(\bR\x04read\x12$\n" +
@@ -1466,7 +1484,8 @@ const file_internal_wire_workerpb_worker_proto_rawDesc = "" +
 	"\flacks_engine\x18\n" +
 	" \x01(\bR\vlacksEngine\x123\n" +
 	"\aproblem\x18\v \x01(\v2\x19.quorate.v1.WorkerProblemR\aproblem\x12=\n" +
-	"\x0eapplied_tunnel\x18\f \x01(\x0e2\x16.quorate.v1.TunnelKindR\rappliedTunnel\"\x8c\x02\n" +
+	"\x0eapplied_tunnel\x18\f \x01(\x0e2\x16.quorate.v1.TunnelKindR\rappliedTunnel\x12&\n" +
+	"\x0fhas_unready_run\x18\r \x01(\bR\rhasUnreadyRun\"\xc4\x02\n" +
 	"\x0eHeartbeatReply\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12%\n" +
@@ -1474,7 +1493,8 @@ const file_internal_wire_workerpb_worker_proto_rawDesc = "" +
 	"\bclock_ms\x18\x04 \x01(\x03R\aclockMs\x12#\n" +
 	"\rfeature_level\x18\x0f \x01(\rR\ffeatureLevel\x125\n" +
 	"\x16revoked_administrators\x18\x1e \x03(\rR\x15revokedAdministrators\x12.\n" +
-	"\x13revoked_log_readers\x18\x1f \x03(\fR\x11revokedLogReaders\"\xef\x01\n" +
+	"\x13revoked_log_readers\x18\x1f \x03(\fR\x11revokedLogReaders\x126\n" +
+	"\x17is_orchestration_paused\x18\x10 \x01(\bR\x15isOrchestrationPaused\"\xef\x01\n" +
 	"\fWorkerStatus\x12\x1a\n" +
 	"\bcomplete\x18\x01 \x01(\bR\bcomplete\x12%\n" +
 	"\x0echange_counter\x18\x02 \x01(\x04R\rchangeCounter\x12C\n" +

@@ -321,6 +321,7 @@ func (m *Heartbeat) CloneVT() *Heartbeat {
 	r.LacksEngine = m.LacksEngine
 	r.Problem = m.Problem.CloneVT()
 	r.AppliedTunnel = m.AppliedTunnel
+	r.HasUnreadyRun = m.HasUnreadyRun
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -342,6 +343,7 @@ func (m *HeartbeatReply) CloneVT() *HeartbeatReply {
 	r.ChangeCounter = m.ChangeCounter
 	r.ClockMs = m.ClockMs
 	r.FeatureLevel = m.FeatureLevel
+	r.IsOrchestrationPaused = m.IsOrchestrationPaused
 	if rhs := m.RevokedAdministrators; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
@@ -916,6 +918,9 @@ func (this *Heartbeat) EqualVT(that *Heartbeat) bool {
 	if this.AppliedTunnel != that.AppliedTunnel {
 		return false
 	}
+	if this.HasUnreadyRun != that.HasUnreadyRun {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -945,6 +950,9 @@ func (this *HeartbeatReply) EqualVT(that *HeartbeatReply) bool {
 		return false
 	}
 	if this.FeatureLevel != that.FeatureLevel {
+		return false
+	}
+	if this.IsOrchestrationPaused != that.IsOrchestrationPaused {
 		return false
 	}
 	if len(this.RevokedAdministrators) != len(that.RevokedAdministrators) {
@@ -1971,6 +1979,16 @@ func (m *Heartbeat) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HasUnreadyRun {
+		i--
+		if m.HasUnreadyRun {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x68
+	}
 	if m.AppliedTunnel != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AppliedTunnel))
 		i--
@@ -2096,6 +2114,18 @@ func (m *HeartbeatReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xf2
+	}
+	if m.IsOrchestrationPaused {
+		i--
+		if m.IsOrchestrationPaused {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x80
 	}
 	if m.FeatureLevel != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FeatureLevel))
@@ -2733,6 +2763,9 @@ func (m *Heartbeat) SizeVT() (n int) {
 	if m.AppliedTunnel != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.AppliedTunnel))
 	}
+	if m.HasUnreadyRun {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2757,6 +2790,9 @@ func (m *HeartbeatReply) SizeVT() (n int) {
 	}
 	if m.FeatureLevel != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.FeatureLevel))
+	}
+	if m.IsOrchestrationPaused {
+		n += 3
 	}
 	if len(m.RevokedAdministrators) > 0 {
 		l = 0
@@ -5347,6 +5383,26 @@ func (m *Heartbeat) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasUnreadyRun", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasUnreadyRun = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5493,6 +5549,26 @@ func (m *HeartbeatReply) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 16:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsOrchestrationPaused", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsOrchestrationPaused = bool(v != 0)
 		case 30:
 			if wireType == 0 {
 				var v uint32
