@@ -1768,6 +1768,10 @@ type ServiceInfo struct {
 	AwaitsStoppingTasks bool `protobuf:"varint,80,opt,name=awaits_stopping_tasks,json=awaitsStoppingTasks,proto3" json:"awaits_stopping_tasks,omitempty"`
 	// A pending replica may still preempt tasks of a lower priority, or waits for their exits. From feature level 5.
 	AwaitsPreemption bool `protobuf:"varint,140,opt,name=awaits_preemption,json=awaitsPreemption,proto3" json:"awaits_preemption,omitempty"`
+	// Replicas that a scale-down has yet to remove. From feature level 6.
+	ExcessReplicas uint32 `protobuf:"varint,81,opt,name=excess_replicas,json=excessReplicas,proto3" json:"excess_replicas,omitempty"`
+	// The cluster postpones jobs, updates, scale-downs and drains until it has the workers' current status. From feature level 6.
+	AwaitsStatus bool `protobuf:"varint,82,opt,name=awaits_status,json=awaitsStatus,proto3" json:"awaits_status,omitempty"`
 	// Set for a job that has a schedule, or has been the target of RunJob. From feature level 5.
 	JobStatus     *JobStatus `protobuf:"bytes,210,opt,name=job_status,json=jobStatus,proto3" json:"job_status,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1975,6 +1979,20 @@ func (x *ServiceInfo) GetAwaitsStoppingTasks() bool {
 func (x *ServiceInfo) GetAwaitsPreemption() bool {
 	if x != nil {
 		return x.AwaitsPreemption
+	}
+	return false
+}
+
+func (x *ServiceInfo) GetExcessReplicas() uint32 {
+	if x != nil {
+		return x.ExcessReplicas
+	}
+	return 0
+}
+
+func (x *ServiceInfo) GetAwaitsStatus() bool {
+	if x != nil {
+		return x.AwaitsStatus
 	}
 	return false
 }
@@ -3754,7 +3772,7 @@ const file_api_query_proto_rawDesc = "" +
 	"\vReplacement\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12/\n" +
 	"\bnewcomer\x18\x02 \x01(\v2\x13.quorate.v1.ManagerR\bnewcomer\x12?\n" +
-	"\x0fstaged_managers\x18\x03 \x01(\v2\x16.quorate.v1.ManagerSetR\x0estagedManagers\"\xb2\b\n" +
+	"\x0fstaged_managers\x18\x03 \x01(\v2\x16.quorate.v1.ManagerSetR\x0estagedManagers\"\x80\t\n" +
 	"\vServiceInfo\x12+\n" +
 	"\x04spec\x18\x01 \x01(\v2\x17.quorate.v1.ServiceSpecR\x04spec\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x1a\n" +
@@ -3782,7 +3800,9 @@ const file_api_query_proto_rawDesc = "" +
 	"\x02id\x18< \x01(\x04R\x02id\x126\n" +
 	"\x14interrupted_replicas\x18F \x01(\rH\x00R\x13interruptedReplicas\x88\x01\x01\x122\n" +
 	"\x15awaits_stopping_tasks\x18P \x01(\bR\x13awaitsStoppingTasks\x12,\n" +
-	"\x11awaits_preemption\x18\x8c\x01 \x01(\bR\x10awaitsPreemption\x125\n" +
+	"\x11awaits_preemption\x18\x8c\x01 \x01(\bR\x10awaitsPreemption\x12'\n" +
+	"\x0fexcess_replicas\x18Q \x01(\rR\x0eexcessReplicas\x12#\n" +
+	"\rawaits_status\x18R \x01(\bR\fawaitsStatus\x125\n" +
 	"\n" +
 	"job_status\x18\xd2\x01 \x01(\v2\x15.quorate.v1.JobStatusR\tjobStatusB\x17\n" +
 	"\x15_interrupted_replicas\"\xfc\x01\n" +

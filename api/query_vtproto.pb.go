@@ -401,6 +401,8 @@ func (m *ServiceInfo) CloneVT() *ServiceInfo {
 	r.Id = m.Id
 	r.AwaitsStoppingTasks = m.AwaitsStoppingTasks
 	r.AwaitsPreemption = m.AwaitsPreemption
+	r.ExcessReplicas = m.ExcessReplicas
+	r.AwaitsStatus = m.AwaitsStatus
 	r.JobStatus = m.JobStatus.CloneVT()
 	if rhs := m.Revisions; rhs != nil {
 		tmpContainer := make([]*Revision, len(rhs))
@@ -1660,6 +1662,12 @@ func (this *ServiceInfo) EqualVT(that *ServiceInfo) bool {
 		return false
 	}
 	if this.AwaitsStoppingTasks != that.AwaitsStoppingTasks {
+		return false
+	}
+	if this.ExcessReplicas != that.ExcessReplicas {
+		return false
+	}
+	if this.AwaitsStatus != that.AwaitsStatus {
 		return false
 	}
 	if this.AwaitsPreemption != that.AwaitsPreemption {
@@ -3582,6 +3590,25 @@ func (m *ServiceInfo) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x8
 		i--
 		dAtA[i] = 0xe0
+	}
+	if m.AwaitsStatus {
+		i--
+		if m.AwaitsStatus {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x90
+	}
+	if m.ExcessReplicas != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ExcessReplicas))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x88
 	}
 	if m.AwaitsStoppingTasks {
 		i--
@@ -5742,6 +5769,12 @@ func (m *ServiceInfo) SizeVT() (n int) {
 		n += 2 + protohelpers.SizeOfVarint(uint64(*m.InterruptedReplicas))
 	}
 	if m.AwaitsStoppingTasks {
+		n += 3
+	}
+	if m.ExcessReplicas != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ExcessReplicas))
+	}
+	if m.AwaitsStatus {
 		n += 3
 	}
 	if m.AwaitsPreemption {
@@ -10016,6 +10049,45 @@ func (m *ServiceInfo) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.AwaitsStoppingTasks = bool(v != 0)
+		case 81:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExcessReplicas", wireType)
+			}
+			m.ExcessReplicas = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ExcessReplicas |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 82:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AwaitsStatus", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AwaitsStatus = bool(v != 0)
 		case 140:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field AwaitsPreemption", wireType)

@@ -52,9 +52,9 @@ func (s *State) isScaleWithinBounds(operator *api.Operator, scale *api.ScaleServ
 		return true
 	}
 	fitsQuota := func(prefix string, quota usage) bool {
-		stopping := s.getStore().GetStoppingUsage(prefix)
+		stopping, excess := s.getStore().GetStoppingUsage(prefix), s.getStore().GetExcessUsage(prefix)
 		for resource, amount := range s.getStore().GetUsage(prefix) {
-			if quota[resource] != 0 && amount+stopping[resource]+growth[resource] > max(quota[resource], 0) {
+			if quota[resource] != 0 && amount+stopping[resource]+excess[resource]+growth[resource] > max(quota[resource], 0) {
 				return false
 			}
 		}
@@ -225,6 +225,9 @@ func checkQuotas(before, after *State, request *request) error {
 	requested := measureRequestedReservations(before, after, operations)
 	findExcess := func(prefix string, quota *usage) (resource int, amount int64) {
 		previous, next := before.measureUsage(prefix, writesSecrets), after.measureUsage(prefix, writesSecrets)
+		postponedCount := measurePostponedStops(before, after, prefix)[store.ResourceStoppingTasks]
+		previous[store.ResourceStoppingTasks] += postponedCount
+		next[store.ResourceStoppingTasks] += postponedCount
 		if replacesTasks || next[store.ResourceReplicas] > previous[store.ResourceReplicas] {
 			// Tasks that are slow to stop must not accumulate, so above their quota no further ones start.
 			previous[store.ResourceStoppingTasks] = 0
@@ -250,7 +253,7 @@ func checkQuotas(before, after *State, request *request) error {
 		return rejection.New(code, "the cluster would have %d %s, and only an administrator may exceed %d",
 			amount, resourceNames[resource], unreservedQuota[resource])
 	}
-	return after.checkStoppingReservations(operator, &quota, requested)
+	return after.checkStoppingReservations(before, operator, &quota, requested)
 }
 
 // explainQuota returns the end of the rejection for an exceeded quota of resource.

@@ -1,6 +1,7 @@
 package state
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -174,4 +175,35 @@ func TestPreparedTaskStopsNoPredecessorDuringAStatusWait(t *testing.T) {
 	prepared.TaskId = c.listTaskIDs(0)[2]
 	c.reportStatusUpdate(prepared, 0, 1, 2)
 	require.Equal(t, []uint64{earlierIDs[1], prepared.TaskId}, c.listTaskIDs(0), "after the wait")
+}
+
+func TestServiceShowsTheStatusWaitAndItsPostponedScaleDown(t *testing.T) {
+	c := newClusterWithTasks(t)
+	interruptions["outage"](c, 10_000, buildScale("web", 1))
+	require.True(t, c.getService("web").AwaitsStatus)
+	require.EqualValues(t, 2, c.getService("web").ExcessReplicas)
+	c.advanceTime(1000)
+	require.False(t, c.getService("web").AwaitsStatus)
+	require.Zero(t, c.getService("web").ExcessReplicas)
+}
+
+func TestStatusWaitRestartsNoUpdateDelay(t *testing.T) {
+	c, deploy := newCluster(t), buildDeploy("web", 2)
+	spec := deploy.GetDeployService().Spec
+	spec.Update = &api.UpdatePolicy{DelayMs: 30_000}
+	c.applyOperations(buildAddWorker("w0"), deploy)
+	c.settleTasks()
+	spec.Task.Command = []string{"second"}
+	c.applyOperations(deploy)
+	startNewestTask := func() {
+		c.reportStatusUpdate(&statepb.TaskStatusUpdate{TaskId: slices.Max(c.listTaskIDs(0)), Started: true}, 0, 1, 2)
+	}
+	startNewestTask()
+	c.advanceTime(26_000)
+	interruptions["pause"](c, 0)
+	c.reportIncompleteStatus(10_000, 0, 1, 2, 3)
+	require.EqualValues(t, 1, c.getService("web").UpdatedTasks)
+	c.advanceTime(500)
+	startNewestTask()
+	require.EqualValues(t, 2, c.getService("web").UpdatedTasks)
 }

@@ -31,11 +31,23 @@ func measureRequestedReservations(before, after *State, operations []*api.Operat
 	return requested
 }
 
+// measurePostponedStops returns the usage of the tasks in the scope of prefix that earlier commands have left to be stopped, as
+// during a status wait. They count as stopping tasks. Those of the command that leads from before to after do not count yet, so
+// that it can move replicas between services.
+func measurePostponedStops(before, after *State, prefix string) store.Usage {
+	postponed := after.getStore().GetExcessUsage(prefix)
+	for resource, amount := range before.getStore().GetExcessUsage(prefix) {
+		postponed[resource] = min(postponed[resource], amount)
+	}
+	return postponed
+}
+
 // checkStoppingReservations rejects the request of operator for more of a resource while the usage of that, together with the
-// reservations of stopping tasks, exceeds quota.
-func (s *State) checkStoppingReservations(operator *api.Operator, quota *usage, requested store.Usage) error {
-	used := s.getStore().GetUsage(operator.ServicePrefix)
+// reservations of stopping tasks, exceeds quota. The request has led from before to s.
+func (s *State) checkStoppingReservations(before *State, operator *api.Operator, quota *usage, requested store.Usage) error {
+	used, postponed := s.getStore().GetUsage(operator.ServicePrefix), measurePostponedStops(before, s, operator.ServicePrefix)
 	for resource, stopping := range s.getStore().GetStoppingUsage(operator.ServicePrefix) {
+		stopping += postponed[resource]
 		if limit := quota[resource]; requested[resource] > 0 && stopping > 0 && limit != 0 && used[resource]+stopping > limit {
 			return rejection.New(api.ResultCode_RESULT_CODE_QUOTA_EXCEEDED,
 				"the names that start with %q would have %d %s, and the quota of operator %q is %d; stopping tasks hold %d, so repeat the command after their exit",

@@ -3,6 +3,8 @@ package state
 import (
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/quorate/quorate/api"
 )
 
@@ -50,4 +52,29 @@ func TestQuotaCountsTheSecondTasksOfRestartsAndRebalances(t *testing.T) {
 	c = newClusterAtQuota(t, &api.UpdatePolicy{StopFirst: true})
 	c.expectResult("shop", codeApplied, "", buildRestartTask("shop-web", c.getFirstTaskID("shop-web")))
 	c.expectResult("shop", codeApplied, "", rebalance)
+}
+
+func TestQuotaCountsTheTasksOfAPostponedScaleDown(t *testing.T) {
+	c := newClusterAtQuota(t, nil)
+	c.expectResult("shop", codeApplied, "", buildEditedDeploy("shop-idle", 0, setCPUMillis(100)))
+	interruptions["outage"](c, 10_000)
+	c.expectResult("shop", codeApplied, "", buildScale("shop-web", 0))
+	for range 2 {
+		c.expectResult("shop", codeQuota, "stopping tasks hold 400", buildEditedDeploy("shop-next", 1, setCPUMillis(100)))
+		c.expectResult("shop", codeQuota, "stopping tasks hold 400", buildScale("shop-idle", 1))
+		c.state = reloadState(t, c.state)
+	}
+	require.NotZero(t, c.state.GetStatusWaitHeight())
+	c.expectResult("shop", codeApplied, "", buildScale("shop-web", 4))
+}
+
+func TestReplicaQuotaCountsTheTasksOfPostponedScaleDowns(t *testing.T) {
+	c := newCluster(t)
+	c.applyOperations(buildAddWorker("w0"), buildAddBounded("shop", roleDeployer, "shop", &api.OperatorBounds{ReplicaQuota: 2}))
+	interruptions["outage"](c, 10_000)
+	for _, name := range []string{"shop-a", "shop-b"} {
+		c.expectResult("shop", codeApplied, "", buildDeploy(name, 2))
+		c.expectResult("shop", codeApplied, "", buildScale(name, 0))
+	}
+	c.expectResult("shop", codeQuota, "4 stopping tasks", buildDeploy("shop-c", 2))
 }

@@ -93,7 +93,7 @@ func (t *Tracker) UpdateState(now time.Time, job *api.ServiceInfo) (State, error
 			name, t.requestedCount, job.DesiredTasks)
 	case job.Spec.GetGlobal() && t.hasLostUnfinishedReplica(previous, job):
 		return StateFailed, fmt.Errorf("a worker of job %s was drained, evicted, removed or excluded before its task completed", name)
-	case !isRolling && !lacksWorker && job.CompletedTasks >= job.DesiredTasks:
+	case !isRolling && !lacksWorker && job.CompletedTasks >= job.DesiredTasks && job.ExcessReplicas == 0:
 		return StateComplete, nil
 	}
 	return getActiveState(job), nil

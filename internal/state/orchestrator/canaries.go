@@ -153,17 +153,31 @@ func (c *rolloutController) closeGate(s *store.Service) bool {
 	return true
 }
 
-// listSupersededRevisions iterates over the retained revisions whose slots become canaries first, the newest first. It omits those
-// that have the tasks of the baseline, such as the rollback of an abort.
+// listSupersededRevisions iterates over the retained revisions whose slots become canaries first: those of updates with
+// canaries, which may be unpromoted, and then the others, each the newest first. It omits those that have the tasks of the baseline,
+// such as the rollback of an abort.
 func (c *rolloutController) listSupersededRevisions(s *store.Service) iter.Seq[*store.ParsedRevision] {
 	return func(yield func(*store.ParsedRevision) bool) {
-		for index, r := range slices.Backward(s.Config.Retained) {
-			baseline := s.GetCanaryBaseline(c.store)
-			if index > 0 && (!r.Template.RunsLike(baseline.Template) || !store.RestrictsEqually(r.Spec, baseline.Spec)) && !yield(r) {
-				return
+		for _, hasCanaries := range [...]bool{true, false} {
+			for index, r := range slices.Backward(s.Config.Retained) {
+				if index == 0 || mayHaveCanaries(s.Config, r) != hasCanaries {
+					continue
+				}
+				baseline := s.GetCanaryBaseline(c.store)
+				if (!r.Template.RunsLike(baseline.Template) || !store.RestrictsEqually(r.Spec, baseline.Spec)) && !yield(r) {
+					return
+				}
 			}
 		}
 	}
+}
+
+// mayHaveCanaries reports whether the spec of r has canaries, or that of an earlier revision whose slots count as those of r.
+func mayHaveCanaries(config *store.ServiceConfig, r *store.ParsedRevision) bool {
+	lowestNumber := config.GetLowestNumber(r)
+	return r.Spec.GetUpdate().GetCanaries() != 0 || slices.ContainsFunc(config.Revisions, func(stored *api.Revision) bool {
+		return stored.GetRevision() >= lowestNumber && stored.GetRevision() < r.Number && stored.GetSpec().GetUpdate().GetCanaries() != 0
+	})
 }
 
 // countPreferredCanarySlots counts the canaries, and the slots that become canaries before those of taken. The count is exact up to

@@ -60,3 +60,16 @@ func TestUpdateTakesTheCanariesThatAnUnfinishedAbortHasLeft(t *testing.T) {
 	s.deployImage(service, "v3")
 	s.requireSettledImages(awaitingPromotion, map[string]int{"v1": 5, "v3": 1})
 }
+
+func TestUpdateTakesAnUnpromotedCanaryBeforeTheSlotOfALaterUpdate(t *testing.T) {
+	s, service := newRolloutSimulation(t, 4, &api.UpdatePolicy{Canaries: 2})
+	s.deployImage(service, "v2")
+	s.requireSettledImages(awaitingPromotion, map[string]int{"v1": 2, "v2": 2})
+	service.Update = &api.UpdatePolicy{DelayMs: 60_000}
+	s.deployImage(service, "v3")
+	s.runUntil(250, func() bool { return s.getService("web").GetUpdatedTasks() == 1 })
+	s.require(len(s.listTasksOfImage("v2")) == 1, "expected one remaining canary of v2")
+	service.Update = &api.UpdatePolicy{Canaries: 1}
+	s.deployImage(service, "v4")
+	s.requireSettledImages(awaitingPromotion, map[string]int{"v1": 2, "v3": 1, "v4": 1})
+}

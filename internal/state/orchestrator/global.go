@@ -118,9 +118,9 @@ func isUncompleted(sl *store.Slot) bool {
 	return sl != nil && !sl.IsEvicted() && (sl.Phase != store.PhaseFinished || sl.Restart.Failed)
 }
 
-// hasFailedTask reports whether the newest exit of sl was a failure of the current work of s.
+// hasFailedTask reports whether the newest exit of sl was a failure of the current work of s, or of its scheduled run.
 func hasFailedTask(s *store.Service, sl *store.Slot) bool {
-	return sl.Restart != nil && sl.Restart.Failed && hasSameWork(s.GetSlotRevision(sl), s.Config.ParsedRevision)
+	return sl.Restart != nil && sl.Restart.Failed && hasSameWork(s.GetSlotRevision(sl), s.Config.GetRunRevision())
 }
 
 // recordWorkerRemoval precedes the stops of the tasks of w, after which a slot no longer shows that it was evicted.

@@ -159,3 +159,16 @@ func TestRestartWindowDoesNotProlongAScheduledRun(t *testing.T) {
 		return s.getRunState()
 	})
 }
+
+func TestDeployDuringARunHidesNoFailureOnAnExcludedWorker(t *testing.T) {
+	s := newRegionalSimulation(t, 2)
+	job := s.makeJob(onFailure, 0)
+	s.startScheduledRun(job)
+	s.setDiskLabel("none")
+	s.deployImage(job, "v2")
+	s.exitJobSlot(1, 1)
+	s.runUntilSettled()
+	s.exitJobSlot(2, 0)
+	s.runUntilSettled()
+	require.Equal(t, api.JobRunState_JOB_RUN_STATE_FAILED, s.getJob().GetRunState())
+}

@@ -51,8 +51,7 @@ func (c *replicaController) removeExcessSlots(s *store.Service) {
 // the rollout would stop a ready task to try the same revision again. The canary stays, in addition to the replica
 // count, until its task is ready or has failed.
 func (c currentReplicaRules) findUnavailableSlot(s *store.Service) (number, canaryNumber uint32) {
-	r := &s.Rollout
-	needsCanary := r.IsActive() && !r.HasReadyTask && r.Stage != store.StageMonitoring && r.Batch.Total == 1 && s.Replicas > 0
+	r, needsCanary := &s.Rollout, s.NeedsCanarySlot()
 	for number := range s.ListUnavailableSlots() {
 		sl := s.GetSlot(number)
 		if !needsCanary || !r.WaitsFor(sl) || sl.Exempt {

@@ -42,9 +42,10 @@ func dependsOnStatus(s *store.Service) bool {
 	return !s.Removed && (s.Config.Spec.GetJob() || s.Rollout.IsActive() || hasExcessSlots || s.PhaseCounts[store.PhaseDisplaced] > 0)
 }
 
-// postponeTurn replaces a turn of s during a status wait. The wait does not count towards the progress deadline of a rollout.
+// postponeTurn replaces a turn of s during a status wait. The wait does not count towards the progress deadline of a rollout, which
+// begins again. The delay between batches and the monitor period have the same origin, and continue.
 func (o *Orchestrator) postponeTurn(s *store.Service) {
-	if s.Rollout.IsActive() {
+	if s.Rollout.IsActive() && awaitsReadiness(o.store, s) {
 		s.Rollout.ProgressClockMs = o.store.ClockMs
 	}
 	o.store.Queues.SetTimer(s, o.store.ClockMs+postponedTurnDelayMs)

@@ -21,6 +21,9 @@ func (q *Reader) describeService(s *store.Service) *api.ServiceInfo {
 		CompletedTasks: s.GetCompletedCount(), FailedTasks: s.FailedCount, LastFailure: q.getUnresolvedFailure(s),
 		Rebalancing: !s.IsGlobal() && s.Scan.Cause != nil, AwaitsStoppingTasks: q.scheduler.AwaitsStoppingTasks(s),
 	}
+	if !q.store.IsBelowLevel6() {
+		info.ExcessReplicas, info.AwaitsStatus = s.CountExcessSlots(), q.store.IsAwaitingStatus()
+	}
 	info.JobStatus = s.Job.GetStatus()
 	info.RolloutState, info.RolloutMessage = s.DescribeRollout()
 	if !s.IsGlobal() {

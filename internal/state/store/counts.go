@@ -97,6 +97,14 @@ func (s *Service) GetMissingCount() uint32 {
 	return target - min(target, uint32(s.Slots.Len()))
 }
 
+// CountExcessSlots returns the number of slots that a scale-down has yet to remove. It omits one while NeedsCanarySlot holds.
+func (s *Service) CountExcessSlots() uint32 {
+	if s.IsGlobal() {
+		return 0
+	}
+	return uint32(max(s.Slots.Len()-int(s.GetSlotTarget())-CountIf(s.NeedsCanarySlot()), 0))
+}
+
 // GetPendingCount returns the number of tasks that fit on no worker.
 func (s *Service) GetPendingCount() uint32 {
 	if s.Blocked {

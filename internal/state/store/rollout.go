@@ -88,6 +88,12 @@ func (s *Service) IsBatchUnfinished() bool {
 	return batch.Total > 0 && (!isBlocked || batch.Total > batch.Exempt)
 }
 
+// NeedsCanarySlot reports whether a scale-down keeps the last slot of a batch whose revision has not had a ready task yet.
+func (s *Service) NeedsCanarySlot() bool {
+	r := &s.Rollout
+	return r.IsActive() && !r.HasReadyTask && r.Stage != StageMonitoring && r.Batch.Total == 1 && s.Replicas > 0
+}
+
 // GetRolloutPolicy returns the rollback policy during a rollback, and otherwise the update policy.
 func (s *Service) GetRolloutPolicy() *api.UpdatePolicy {
 	if s.Rollout.IsRollingBack() {

@@ -23,15 +23,38 @@ func measureStoppingExcess(s *Service, p *footprint) reservation {
 	return reservation{max(excess.cpuMillis, 0), max(excess.memoryMiB, 0), max(excess.gpus, 0)}
 }
 
+// countExcessTasks returns the number of tasks of s beyond replicaCount that a scale-down or a removal has yet to stop.
+func countExcessTasks(s *Service, replicaCount uint32) uint32 {
+	taskCount := uint32(max(int(s.Tasks.assigned-s.Tasks.Lost+s.Tasks.LostStopping)-int(replicaCount), 0))
+	if s.Removed {
+		return taskCount
+	}
+	return min(taskCount, s.CountExcessSlots())
+}
+
+func (st *Store) getUsageSum(prefix string) usageSum {
+	if prefix == "" {
+		return st.Totals.usage
+	}
+	tracked, _ := st.prefixUsages.Get(prefix)
+	return tracked.usageSum
+}
+
 // GetStoppingUsage returns what the stopping tasks in the scope of prefix reserve beyond GetUsage. It is 0 below feature level 6.
 func (st *Store) GetStoppingUsage(prefix string) (usage Usage) {
-	sum := st.Totals.usage
-	if prefix != "" {
-		tracked, _ := st.prefixUsages.Get(prefix)
-		sum = tracked.usageSum
-	}
 	if !st.IsBelowLevel6() {
-		sum.stopping.addTo(&usage)
+		st.getUsageSum(prefix).stopping.addTo(&usage)
+	}
+	return usage
+}
+
+// GetExcessUsage returns what the tasks that countExcessTasks counts in the scope of prefix will use as stopping tasks. It is 0
+// below feature level 6.
+func (st *Store) GetExcessUsage(prefix string) (usage Usage) {
+	if !st.IsBelowLevel6() {
+		sum := st.getUsageSum(prefix)
+		usage[ResourceStoppingTasks] = sum.excessTasks
+		sum.excess.addTo(&usage)
 	}
 	return usage
 }

@@ -56,7 +56,9 @@ type footprint struct {
 	specFootprint
 	replicas, stoppingTasks uint32
 	// rebalanceSurge is the number of slots that a rebalance may give a second task.
-	rebalanceSurge   uint32
+	rebalanceSurge uint32
+	// excessTasks is the result of countExcessTasks.
+	excessTasks      uint32
 	exists, isGlobal bool
 	// stopping is the result of measureStoppingExcess.
 	stopping reservation
@@ -86,7 +88,8 @@ type usageSum struct {
 	// surge holds the reservations of second tasks, and workerSurge those that global services add on each worker.
 	surge, workerSurge reservation
 	// These count from feature level 6.
-	rebalanceSurge, stopping reservation
+	rebalanceSurge, stopping, excess reservation
+	excessTasks                      int64
 }
 
 type reservation struct{ cpuMillis, memoryMiB, gpus int64 }
@@ -122,6 +125,8 @@ func (u *usageSum) add(p *footprint, sign int64) {
 	u.fixed[ResourceGPUs] += sign * int64(p.replicas) * int64(p.gpus)
 	u.rebalanceSurge.addTasks(p, sign*int64(p.rebalanceSurge))
 	u.stopping.add(p.stopping, sign)
+	u.excess.addTasks(p, sign*int64(p.excessTasks))
+	u.excessTasks += sign * int64(p.excessTasks)
 	switch {
 	case !p.isGlobal:
 		u.surge.addTasks(p, sign*int64(min(p.maxSurge, p.replicas)))
@@ -162,6 +167,7 @@ func (st *Store) UpdateFootprint(s *Service, isDeleted bool) {
 			next.replicas = max(s.Replicas, *s.FallbackReplicas)
 		}
 		next.rebalanceSurge, next.stopping = measureRebalanceSurge(s, s.Replicas), measureStoppingExcess(s, &next)
+		next.excessTasks = countExcessTasks(s, next.replicas)
 	}
 	if next == s.footprint {
 		return

@@ -185,7 +185,7 @@ func areReplacementsPending(ctx context.Context, conn *app.Connection, tasks []*
 		if client.GetResultCode(err) == api.ResultCode_RESULT_CODE_NOT_FOUND {
 			return false, nil
 		}
-		if service.GetPendingTasks() == 0 || service.GetAwaitsPreemption() {
+		if service.GetPendingTasks() == 0 || service.GetAwaitsPreemption() || service.GetAwaitsStatus() {
 			return false, err
 		}
 		isPending[task.Service] = true

@@ -36,6 +36,8 @@ func describeJob(tracker *jobs.Tracker, job *api.ServiceInfo) (observation, erro
 		current.description += fmt.Sprintf(", %d running", job.RunningTasks)
 	}
 	switch {
+	case job.AwaitsStatus && !current.done:
+		current.cause = statusWaitCause
 	case job.RestartingTasks > 0:
 		current.cause = "restarting after " + job.LastFailure
 	case state == jobs.StateRunning && !current.isJobActive:

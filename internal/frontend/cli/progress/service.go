@@ -13,6 +13,9 @@ import (
 	"github.com/quorate/quorate/internal/wire/apijson"
 )
 
+// statusWaitCause explains ServiceInfo.AwaitsStatus. Any other cause may be outdated, or end with the postponed work of another service.
+const statusWaitCause = "the managers await the workers' status after an outage or a pause"
+
 // serviceGoal is what a command asked of a service.
 type serviceGoal int
 
@@ -153,7 +156,7 @@ func describeProgress(service *api.ServiceInfo, goal serviceGoal, completedCount
 	} else if goal.followsRollout() {
 		current.completed = service.UpdatedTasks + completedCount
 	}
-	current.remaining = uint64(max(desired, running)) - uint64(min(current.completed, desired)) + uint64(service.StoppingTasks)
+	current.remaining = uint64(max(desired+service.ExcessReplicas, running)) - uint64(min(current.completed, desired)) + uint64(service.StoppingTasks)
 	if goal.followsRollout() && lacksOnlyEarlierReplicas(service) {
 		// The exit of a canary ends this state, through the failure action.
 		current.remaining, current.showsEveryExit = uint64(service.StoppingTasks), true
@@ -186,7 +189,12 @@ func describeProgress(service *api.ServiceInfo, goal serviceGoal, completedCount
 	if service.StoppingTasks > 0 {
 		current.description += fmt.Sprintf(", %d stopping", service.StoppingTasks)
 	}
+	if service.ExcessReplicas > 0 {
+		current.description += fmt.Sprintf(", %d to remove", service.ExcessReplicas)
+	}
 	switch {
+	case service.AwaitsStatus && !current.done:
+		current.cause = statusWaitCause
 	case service.StoppingTasks > 0:
 		// A task that stops frees capacity, so nothing is blocked yet.
 	case service.PendingTasks > 0:

@@ -59,3 +59,27 @@ func TestAdviceForAJobWithoutReplicasNamesBothCommands(t *testing.T) {
 	require.NoError(t, err)
 	require.Regexp(t, "`quorate service scale dump=1`.*`quorate job run dump`", job.warning)
 }
+
+func TestScaleDownWaitsForTheRemovalOfUnreadyReplicas(t *testing.T) {
+	service := &api.ServiceInfo{Spec: &api.ServiceSpec{Name: "web"}, StartingTasks: 1, ExcessReplicas: 1}
+	require.False(t, describeProgress(service, goalScale, 0, "").done)
+	job, err := describeJob(&jobs.Tracker{}, service)
+	require.NoError(t, err)
+	require.False(t, job.done)
+}
+
+func TestNoGoalIsBlockedDuringAStatusWait(t *testing.T) {
+	for _, service := range []*api.ServiceInfo{
+		{Spec: &api.ServiceSpec{Name: "web"}, DesiredTasks: 1, PendingTasks: 1},
+		{Spec: &api.ServiceSpec{Name: "web", Global: true}, RolloutState: api.RolloutState_ROLLOUT_STATE_UPDATING},
+	} {
+		require.True(t, describeProgress(service, goalDeploy, 0, "").isBlocked)
+		service.AwaitsStatus = true
+		job, err := describeJob(&jobs.Tracker{}, service)
+		require.NoError(t, err)
+		for _, current := range []observation{describeProgress(service, goalDeploy, 0, ""), job} {
+			require.False(t, current.isBlocked)
+			require.Equal(t, statusWaitCause, current.cause)
+		}
+	}
+}
