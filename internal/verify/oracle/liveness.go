@@ -41,7 +41,7 @@ func (w *world) checkLiveness() {
 			return w.followMessage(messages[index], nil, 0)
 		}) {
 			w.statistics.countEvent("messages of waiting slots followed")
-		} else if !w.waitForChange(messages) {
+		} else if !w.waitForChange(messages) && !w.cancelWaitingMove() {
 			reportViolation(StuckSlot, "no remedy works for %s", messages[0])
 		}
 	}

@@ -1,0 +1,11 @@
+# TEST-44: the volume oracle never cancelled a move that blocked a remedy
+
+**Found by** the volume oracle, in 1 of 15,000 histories at feature level 6 (seed 201015).
+
+**How it showed.** A replica needed other constraints. A move of the same volume waited for a target that the constraints of a running task excluded, so the deploy was rejected, and the oracle reported a stuck slot.
+
+**Cause.** The check was incomplete. The rejection names `volume move --cancel`, which the oracle did not follow.
+
+**Fix.** When no other remedy works, the oracle cancels a move that has stopped no task and says what it waits for. The slot must then still run.
+
+**Test.** `TestCancellationOfAWaitingMoveReleasesTheRemediesOfOtherReplicas`.
