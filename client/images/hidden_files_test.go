@@ -49,7 +49,9 @@ func TestNewImageCannotHideTheFilesOfAnOuterMount(t *testing.T) {
 
 func TestImageOfAJobCannotHideTheFilesOfANewMount(t *testing.T) {
 	image := lo.Must(startRegistry(t).PushImage("db:1", lo.Must(mutate.Config(empty.Image, v1.Config{Volumes: map[string]struct{}{"/app/db": {}}}))))
-	parseJob := func(mounts string) *api.ServiceSpec { return parseService(image, `job: true task {container {`+mounts+`}}`) }
+	parseJob := func(mounts string) *api.ServiceSpec {
+		return parseService(image, `job: true task {container {`+mounts+`}}`)
+	}
 	const named = `mounts {source: "data" target: "/app"}`
 	for name, test := range map[string]struct {
 		current, job *api.ServiceSpec
