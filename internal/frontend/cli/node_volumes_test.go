@@ -36,3 +36,26 @@ func TestDrainAndRemovalNameTheVolumesThatStayBehind(t *testing.T) {
 		require.Regexp(t, `keep its disk; .*: data/1 on east`, run(0, "node rm east"))
 	})
 }
+
+func TestDrainAndRemovalNameAVolumeWithAnUnfinishedMove(t *testing.T) {
+	t.Parallel()
+	testcluster.RunOnVirtualTime(t, func(t *testing.T, start testcluster.StartFunc) {
+		cluster := start(testcluster.Options{})
+		cluster.AddContainerWorker("east")
+		run := func(expectedCode int, line string) string {
+			t.Helper()
+			var stdout, stderr bytes.Buffer
+			require.Equal(t, expectedCode, runAsAdministrator(t, cluster, cluster.NewNetwork(), &stdout, &stderr, strings.Fields(line)...), "%s: %s", line, &stderr)
+			return stderr.String()
+		}
+		run(0, "service create --no-resolve-image --name db --mount src=data,dst=/data db")
+		run(0, "service scale db=0")
+		target := cluster.AddContainerWorkerWithAddress("west", "127.0.0.1")
+		// The move cannot finish without its target.
+		target.Stop()
+		run(0, "volume move data/1 --to west --detach")
+		require.Regexp(t, `data/1 on east with an unfinished move \(db\); repeat the command once`, run(app.ExitNotConverged, "node drain east"))
+		require.Regexp(t, `keep the workers until .*: data/1 on east`, run(0, "node drain east --move-volumes --detach"))
+		require.Regexp(t, `keep its disk; .*: data/1 on east`, run(0, "node rm east"))
+	})
+}

@@ -17,7 +17,7 @@ import (
 // maxNamedInstances is the number of instances that one message names.
 const maxNamedInstances = 10
 
-// listInstancesOn returns the instances that have their data on one of workers, and are not moving.
+// listInstancesOn returns the instances that have their data on one of workers. The data of a moving instance is on the move's source.
 func listInstancesOn(ctx context.Context, conn *app.Connection, workers []string) ([]*api.VolumeInstanceInfo, error) {
 	if cluster, err := conn.GetCluster(ctx); err != nil || cluster.GetFeatureLevel() < api.VolumeObjectsFeatureLevel {
 		return nil, err
@@ -33,7 +33,7 @@ func listInstancesOn(ctx context.Context, conn *app.Connection, workers []string
 	}
 	return slices.DeleteFunc(result.GetVolumeInstances(), func(instance *api.VolumeInstanceInfo) bool {
 		current, _ := instance.SplitCopies()
-		return !lo.HasKey(isSelected, current.GetWorker()) || current.IsDetached || current.IsMissing || instance.Move != nil
+		return !lo.HasKey(isSelected, current.GetWorker()) || current.IsDetached || current.IsMissing
 	}), err
 }
 
@@ -43,6 +43,9 @@ func formatInstances(instances []*api.VolumeInstanceInfo, servicesByVolume map[s
 	for _, instance := range instances[:min(len(instances), maxNamedInstances)] {
 		current, _ := instance.SplitCopies()
 		description := api.FormatInstanceName(instance.Volume, instance.Number) + " on " + current.Worker
+		if instance.Move != nil {
+			description += " with an unfinished move"
+		}
 		if services := servicesByVolume[instance.Volume]; len(services) > 0 {
 			description += " (" + strings.Join(services, ", ") + ")"
 		}
@@ -55,7 +58,7 @@ func formatInstances(instances []*api.VolumeInstanceInfo, servicesByVolume map[s
 }
 
 // checkRemainingVolumes ends a drain of workers. It fails if one of them keeps the data of a replicated service, whose next task could not
-// start, and warns of the other data. A detached drain that moves no volume only warns.
+// start, and warns of the other data. A detached drain fails only for a move that it could not start.
 func (d *volumeDrain) checkRemainingVolumes(ctx context.Context, conn *app.Connection, drain client.Outcome, workers []string, isDetached bool) error {
 	instances, err := listInstancesOn(ctx, conn, workers)
 	var volumes *api.QueryResult
@@ -67,8 +70,12 @@ func (d *volumeDrain) checkRemainingVolumes(ctx context.Context, conn *app.Conne
 	}
 	servicesByVolume := lo.SliceToMap(volumes.GetVolumes(), func(volume *api.VolumeInfo) (string, []string) { return volume.Definition.GetName(), volume.Services })
 	needed, others := lo.FilterReject(instances, func(instance *api.VolumeInstanceInfo, _ int) bool {
-		return instance.Number != 0 && len(servicesByVolume[instance.Volume]) > 0 && (d.isEnabled || !isDetached)
+		return instance.Number != 0 && len(servicesByVolume[instance.Volume]) > 0 && (!isDetached || d.isEnabled && instance.Move == nil)
 	})
+	moving, others := lo.FilterReject(others, func(instance *api.VolumeInstanceInfo, _ int) bool { return instance.Move != nil })
+	if len(moving) > 0 {
+		output.PrintLine(conn.Stderr, "Warning: keep the workers until `quorate volume ps` shows that this data has moved: %s", formatInstances(moving, servicesByVolume))
+	}
 	if len(others) > 0 {
 		output.PrintLine(conn.Stderr, "Warning: the only copy of this data stays behind, until `quorate volume move` or `quorate volume rm`: %s",
 			formatInstances(others, servicesByVolume))
@@ -77,7 +84,9 @@ func (d *volumeDrain) checkRemainingVolumes(ctx context.Context, conn *app.Conne
 		return nil
 	}
 	remedy := "repeat the command with --move-volumes, or remove the data that is no longer needed with `quorate volume rm`"
-	if d.isEnabled {
+	if !slices.ContainsFunc(needed, func(instance *api.VolumeInstanceInfo) bool { return instance.Move == nil }) {
+		remedy = "repeat the command once `quorate volume ps` shows that they have moved"
+	} else if d.isEnabled {
 		remedy = "see the warnings, and then repeat the command"
 	}
 	err = fmt.Errorf("the drain applied, but services need volumes that stay behind: %s; %s", formatInstances(needed, servicesByVolume), remedy)
