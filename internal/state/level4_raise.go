@@ -13,7 +13,6 @@ func (s *State) raiseToLevel(request *request, level uint32) error {
 	if level >= 5 && s.IsBelowLevel5() {
 		// The raise to level 5 is released, so only the plan, and with it the client, refuses that.
 		if obstacle := s.orchestrator.ExplainRestoreGrace(); level >= 6 && obstacle != "" {
-			request.scanCost += s.getStore().Services.Len() / store.RowsPerScanCost
 			return rejection.New(api.ResultCode_RESULT_CODE_CONFLICT, "%s", obstacle)
 		}
 		if err := s.raiseToLevel5(request); err != nil {

@@ -29,3 +29,15 @@ func TestRaiseWaitsForTheGracePeriodOfARestoreWithASharedVolume(t *testing.T) {
 	require.Empty(t, c.state.PlanRaise().Obstacles)
 	c.applyOperations(raise)
 }
+
+// The old cluster may have created the writer of a shared volume after the backup.
+func TestRaiseWaitsForTheGracePeriodOfARestoreWithoutASharedVolume(t *testing.T) {
+	c := newUpgradedCluster(t, 4)
+	c.leaveUnfinishedMountUpdate()
+	c.restoreAtLevel5("restored")
+	c.advanceTime(1000)
+	c.applyAndSettle(buildRemoveService("db"))
+	c.executeReports(&statepb.Report{FeatureLevel: 6}, 0, 1, 2, 3)
+	require.Len(t, c.state.PlanRaise().Obstacles, 1)
+	c.expectResult("root", codeConflict, "the restore's grace period", &api.Operation{Kind: &api.Operation_SetFeatureLevel{SetFeatureLevel: &api.SetFeatureLevel{Level: 6}}})
+}

@@ -42,15 +42,8 @@ func (o *Orchestrator) ExplainRestoreGrace() string {
 	if !o.store.IsInRestoreGrace() {
 		return ""
 	}
-	for name, index := range o.store.ServicesByName.All() {
-		for r := range o.store.Services.Get(index).Config.ListSlotRevisions() {
-			if slices.ContainsFunc(r.Bindings, func(b store.Binding) bool { return b.IsShared && b.IsWritable }) {
-				return stable.Sprintf("service %q writes a shared volume, as a task of the cluster before the restore may still do: "+
-					"move the workers, and repeat the raise when the restore's grace period has ended, which takes about %d s", name, store.RestoreGraceMs/1000)
-			}
-		}
-	}
-	return ""
+	return stable.Sprintf("a task of the cluster before the restore may still write a shared volume, even one that the backup lacks: "+
+		"move the workers, and repeat the raise when the restore's grace period has ended, which takes about %d s", store.RestoreGraceMs/1000)
 }
 
 func bindsEqually(a, b store.Binding) bool {
