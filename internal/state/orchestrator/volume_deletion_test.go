@@ -23,3 +23,22 @@ func TestDeletionOrderStatesWhetherAnInstanceWithItsSourceRemains(t *testing.T) 
 	order = s.fleet.store.Catalog.GetCopy(newCopyID).Order
 	require.True(t, order.Deletes && !order.IsSourceInUse, "the order is %v", order)
 }
+
+func TestNewInstanceUpdatesThePendingDeletionsOfItsSourceOnOtherStores(t *testing.T) {
+	for workerName, isSourceInUse := range map[string]bool{"worker-0": false, "worker-1": true} {
+		s := newContainerSimulation(t, 2)
+		deployOn := func(name string) { s.deployService(constrainToWorker(name, makeMountingSpec("db", 1, pluginText))) }
+		deployOn("worker-0")
+		s.runUntilSettled()
+		oldCopyID := s.getCopyOfSlot("db", 1)
+		s.removeNamedService("db")
+		s.runUntilSettled()
+		require.NoError(t, s.tryRemoveVolume("data", 0, 0))
+		reloaded, err := reloadFleet(s.fleet)
+		require.NoError(t, err)
+		s.fleet = reloaded
+		deployOn(workerName)
+		order := s.fleet.store.Catalog.GetCopy(oldCopyID).Order
+		require.True(t, order.Deletes && order.IsSourceInUse == isSourceInUse, "after a deploy on %s, the order is %v", workerName, order)
+	}
+}

@@ -37,6 +37,8 @@ type volumeCatalog struct {
 	relatives table.Map[string, int]
 	// copiesByLocation holds the sorted IDs of the copies with one source on one store, by makeLocationKey.
 	copiesByLocation table.Map[uint64, []uint64]
+	// dataDeletions is copiesByLocation for the copies whose order satisfies deletesPluginData.
+	dataDeletions table.Map[uint64, []uint64]
 	// creations holds the IDs of the copies that have a deadline. A higher ID has no earlier deadline.
 	creations     table.Set
 	lostInstances table.Set
@@ -62,7 +64,7 @@ func (c *volumeCatalog) fork() volumeCatalog {
 	fork.copiesByLocation, fork.creations, fork.lostInstances = c.copiesByLocation.Fork(), c.creations.Fork(), c.lostInstances.Fork()
 	fork.storesByKey, fork.sharedMounts, fork.newerStores = c.storesByKey.Fork(), c.sharedMounts.Fork(), c.newerStores.Fork()
 	fork.absentStores, fork.keylessStores, fork.usages = c.absentStores.Fork(), c.keylessStores.Fork(), c.usages.Fork()
-	fork.retryTurns = c.retryTurns.Fork()
+	fork.retryTurns, fork.dataDeletions = c.retryTurns.Fork(), c.dataDeletions.Fork()
 	return fork
 }
 
@@ -287,8 +289,17 @@ func (c *volumeCatalog) ListLostInstances(first uint64) iter.Seq[uint64] {
 	return c.lostInstances.Ascend(first)
 }
 
-// WriteInstance stores record, whose volume and copies exist. It orders no marker: see OrderMarker.
+// WriteInstance stores record, whose volume and copies exist. It orders no marker of those copies: see OrderMarker.
 func (st *Store) WriteInstance(record *statepb.InstanceRecord) {
+	previous := st.Catalog.GetInstance(record.Key)
+	st.storeInstance(record)
+	if (previous == nil || previous.CopyId != record.CopyId) && !st.IsBelowLevel6() {
+		st.updatePendingDeletions(record)
+	}
+}
+
+// storeInstance is WriteInstance without a change of any other record.
+func (st *Store) storeInstance(record *statepb.InstanceRecord) {
 	st.replaceInstance(st.Catalog.GetInstance(record.Key), record)
 	st.Catalog.instances.Set(record.Key, record)
 	st.noteCatalogWrite(recordInstance, record)

@@ -154,6 +154,9 @@ func indexID(lists *table.Map[uint64, []uint64], key, id uint64, isPresent bool)
 // replaceOrder updates the assignment and the deadlines for a write of subject. previous or next may be nil.
 func (st *Store) replaceOrder(subject, previous, next *statepb.CopyRecord) {
 	indexKey(&st.Catalog.creations, subject.Id, CountIf(next.GetDeadlineClockMs() != 0)-CountIf(previous.GetDeadlineClockMs() != 0))
+	if isPresent := deletesPluginData(next.GetOrder()); isPresent != deletesPluginData(previous.GetOrder()) {
+		indexID(&st.Catalog.dataDeletions, makeLocationKey(hashSource(subject.Source), subject.StoreId), subject.Id, isPresent)
+	}
 	if previous.GetOrder() == next.GetOrder() && previous.GetOrderQueue() == next.GetOrderQueue() {
 		return
 	}

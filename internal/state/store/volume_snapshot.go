@@ -77,7 +77,7 @@ func (st *Store) ReadCatalog(reader *table.Reader, fleet *statepb.VolumeFleetRec
 	readRecords(reader, "copy", fleet.GetCopyCount(), func(record *statepb.CopyRecord) bool {
 		return record.Id != 0 && c.GetCopy(record.Id) == nil && c.GetStore(record.StoreId) != nil && isKnownQueue(record.OrderQueue)
 	}, st.WriteCopy)
-	readRecords(reader, "instance", fleet.GetInstanceCount(), c.isValidInstance, st.WriteInstance)
+	readRecords(reader, "instance", fleet.GetInstanceCount(), c.isValidInstance, st.storeInstance)
 	readRecords(reader, "fence", fleet.GetFenceCount(), func(fence *statepb.VolumeFenceRecord) bool { return len(fence.Writers) > 0 }, st.WriteFence)
 	readRecords(reader, "marker", fleet.GetMarkerCount(), func(reported *statepb.ReportedMarkerRecord) bool {
 		return isWellFormedMarker(reported.Marker) && c.GetStore(reported.StoreId) != nil
