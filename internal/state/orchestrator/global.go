@@ -78,6 +78,8 @@ func (c *replicaController) finishDrains() {
 // toggleGlobalSlot makes the change that needsSlotChange has found.
 func (c *replicaController) toggleGlobalSlot(s *store.Service, w *store.Worker, cause *api.Cause) {
 	switch sl := s.GetSlot(w.Index + 1); {
+	case sl == nil && s.HasRestoredWork:
+		c.tasks.failRestoredSlot(s, w.Index+1, s.GetNewSlotRevision(c.store).Number)
 	case sl == nil:
 		c.placeGlobalSlot(s, w.Index+1, store.Slot{Cause: cause, Revision: s.GetNewSlotRevision(c.store).Number})
 	case c.rules.keepsEvictedSlot(s, *sl, w) || c.tasks.keepsJobSlot(s, sl) || admitsWorker(s, w) && !c.scheduler.ReleasesGlobalSlots(w):
@@ -147,7 +149,7 @@ func (c *replicaController) reconcileGlobalSlots(w *store.Worker, cause *api.Cau
 // toggleOrDeferGlobalSlot is toggleGlobalSlot outside a turn of s. A new slot stays unplaced until a scan if the block has no
 // budget for the check of its volumes.
 func (c *replicaController) toggleOrDeferGlobalSlot(s *store.Service, w *store.Worker, cause *api.Cause) {
-	if r, number := s.GetNewSlotRevision(c.store), w.Index+1; s.GetSlot(number) == nil && !c.volumes.reserveVolumeCheck(r.Template, number) {
+	if r, number := s.GetNewSlotRevision(c.store), w.Index+1; s.GetSlot(number) == nil && !s.HasRestoredWork && !c.volumes.reserveVolumeCheck(r.Template, number) {
 		c.store.WriteSlot(s, number, &store.Slot{Phase: store.PhaseUnplaced, Cause: store.DeferCause(cause), Revision: r.Number})
 	} else {
 		c.toggleGlobalSlot(s, w, cause)

@@ -40,7 +40,7 @@ func (o *Orchestrator) failJobsAtRestore() {
 			if sl = s.GetSlot(index + 1); sl.Phase != store.PhaseFinished && (sl.TaskID == 0 || o.store.FindTask(sl.TaskID).Held) {
 				o.tasks.stopTask(sl.TaskID, restoreCause, api.EndReason_END_REASON_RUN_ENDED)
 				o.tasks.stopTask(sl.PredecessorID, restoreCause, api.EndReason_END_REASON_RUN_ENDED)
-				o.failSlotAtRestore(s, index+1, sl.Revision)
+				o.tasks.failRestoredSlot(s, index+1, sl.Revision)
 			}
 		}
 		o.failMissingReplicas(s)
@@ -65,23 +65,25 @@ func hasUnfinishedWork(s *store.Service) bool {
 func (o *Orchestrator) failMissingReplicas(s *store.Service) {
 	revision := s.GetNewSlotRevision(o.store).Number
 	if s.IsGlobal() {
+		// The old cluster may have admitted any other worker since, so toggleGlobalSlot fails the slots that are added later.
+		s.HasRestoredWork = !o.store.IsBelowLevel6()
 		for index, w := range o.store.Workers.Ascend(0) {
 			// A worker that was down in the backup may have returned to the old cluster.
 			if s.GetSlot(index+1) == nil && admitsWorker(s, w) && w.Availability == api.Availability_AVAILABILITY_ACTIVE {
-				o.failSlotAtRestore(s, index+1, revision)
+				o.tasks.failRestoredSlot(s, index+1, revision)
 			}
 		}
 		return
 	}
 	for s.GetMissingCount() > 0 {
-		o.failSlotAtRestore(s, o.volumes.selectNewSlot(s), revision)
+		o.tasks.failRestoredSlot(s, o.volumes.selectNewSlot(s), revision)
 	}
 	if s.Resizes = nil; s.Slots.Len() > int(s.GetSlotTarget()) {
 		s.Resizes = []store.Resize{{Cause: restoreCause, Target: s.GetSlotTarget()}}
 	}
 }
 
-func (o *Orchestrator) failSlotAtRestore(s *store.Service, number uint32, revision uint64) {
+func (c *taskController) failRestoredSlot(s *store.Service, number uint32, revision uint64) {
 	s.LastFailure = restoredJobFailure
-	o.store.WriteSlot(s, number, o.tasks.makeFinishedSlot(restoreCause, revision, true))
+	c.store.WriteSlot(s, number, c.makeFinishedSlot(restoreCause, revision, true))
 }

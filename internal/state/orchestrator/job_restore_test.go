@@ -116,3 +116,36 @@ func TestRestoredJobStartsNoTask(t *testing.T) {
 		s.require(!hasUnfinishedWork(web) && !web.Job.GetStatus().GetLastRun().IsActive(), "seed %d: the job has not ended: %v", seed, s.getService("web"))
 	}
 }
+
+func TestRestoredGlobalJobStartsNoTaskOnAWorkerThatIsAdmittedLater(t *testing.T) {
+	for _, isRepeatedByUpdate := range []bool{false, true} {
+		s, job := newRegionalSimulation(t, 2), makeScheduledJob("web", 1)
+		job.Global, job.Replicas, job.Schedule = true, nil, nil
+		s.setAvailability("worker-0", drain)
+		s.deployService(job)
+		s.restoreAndSettle()
+		s.exitTasks(0)
+		reloaded, err := reloadFleet(s.fleet)
+		s.requireNoError(err)
+		s.fleet = reloaded
+		s.setAvailability("worker-0", api.Availability_AVAILABILITY_ACTIVE)
+		s.addWorkers(2, 1, nil)
+		s.advanceClock(5000)
+		s.require(len(s.listAssignedTasks("web")) == 0, "a task has started after the restore: %v", s.listTasks("web"))
+		s.requireJobResult(1, 2)
+
+		if isRepeatedByUpdate {
+			job = job.CloneVT()
+			job.Task.Image += "-next"
+			s.deployService(job)
+		} else {
+			s.requireRunJob()
+		}
+		s.addWorkers(3, 1, nil)
+		for range 10 {
+			s.advanceClock(10_000)
+			s.exitTasks(0)
+		}
+		s.requireJobResult(4, 0)
+	}
+}

@@ -196,7 +196,7 @@ func (o *Orchestrator) startRun(s *store.Service) {
 	if timeoutMs := s.Config.Spec.GetSchedule().GetTimeoutMs(); timeoutMs != 0 {
 		job.DeadlineClockMs = o.store.ClockMs + int64(timeoutMs)
 	}
-	if s.LastFailure, s.RemovedReplicas = "", nil; s.IsGlobal() {
+	if s.LastFailure, s.RemovedReplicas, s.HasRestoredWork = "", nil, false; s.IsGlobal() {
 		s.Scan = store.Scan{Cause: job.Cause}
 	} else if s.Replicas > 0 {
 		s.Resizes = []store.Resize{{Cause: job.Cause, Target: s.Replicas}}

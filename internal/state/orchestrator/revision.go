@@ -94,8 +94,9 @@ func (c currentRevisionRules) replaceConfig(s *store.Service, next *store.Servic
 	} else if !nextSpec.GetJob() {
 		s.Job = nil
 	}
-	if s.RemovedReplicas != nil && (!nextSpec.GetJob() || !hasSameWork(previous.ParsedRevision, next.ParsedRevision)) {
-		s.RemovedReplicas = nil
+	if (s.RemovedReplicas != nil || s.HasRestoredWork) && (!nextSpec.GetJob() || !hasSameWork(previous.ParsedRevision, next.ParsedRevision)) {
+		// The run of a schedule keeps its revision, so only the next run ends its restored work.
+		s.RemovedReplicas, s.HasRestoredWork = nil, s.HasRestoredWork && nextSpec.GetSchedule() != nil
 	}
 	c.store.SetConfig(s, next)
 	c.rules.retryUnplacedSlots(s)

@@ -2007,6 +2007,8 @@ type ServiceRecord struct {
 	AddressIndex *uint32 `protobuf:"varint,160,opt,name=address_index,json=addressIndex,proto3,oneof" json:"address_index,omitempty"`
 	// The outcomes of the replicas of a job that scale-downs have removed, as store.RemovedReplicas encodes them. From feature level 6.
 	RemovedReplicas []uint32 `protobuf:"varint,211,rep,packed,name=removed_replicas,json=removedReplicas,proto3" json:"removed_replicas,omitempty"`
+	// The current work of this global job was unfinished in the backup of a restore, so each new slot fails. From feature level 6.
+	HasRestoredWork bool `protobuf:"varint,212,opt,name=has_restored_work,json=hasRestoredWork,proto3" json:"has_restored_work,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -2235,6 +2237,13 @@ func (x *ServiceRecord) GetRemovedReplicas() []uint32 {
 		return x.RemovedReplicas
 	}
 	return nil
+}
+
+func (x *ServiceRecord) GetHasRestoredWork() bool {
+	if x != nil {
+		return x.HasRestoredWork
+	}
+	return false
 }
 
 // JobRecord is the state of a job that has a schedule, or has been the target of RunJob.
@@ -3122,7 +3131,8 @@ const file_internal_wire_statepb_fleet_proto_rawDesc = "" +
 	"\x11consecutive_exits\x18\x04 \x01(\rR\x10consecutiveExits\x12!\n" +
 	"\fexit_rollout\x18\x05 \x01(\rR\vexitRollout\x12\x16\n" +
 	"\x06failed\x18\x06 \x01(\bR\x06failed\x12%\n" +
-	"\x0efailed_workers\x18\a \x03(\rR\rfailedWorkers\"\xea\t\n" +
+	"\x0efailed_workers\x18\a \x03(\rR\rfailedWorkers\"\x97\n" +
+	"\n" +
 	"\rServiceRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x1a\n" +
@@ -3152,7 +3162,8 @@ const file_internal_wire_statepb_fleet_proto_rawDesc = "" +
 	"\rlacks_victims\x18\x8d\x01 \x01(\bR\flacksVictims\x12(\n" +
 	"\x03job\x18\xd2\x01 \x01(\v2\x15.quorate.v1.JobRecordR\x03job\x12)\n" +
 	"\raddress_index\x18\xa0\x01 \x01(\rH\x01R\faddressIndex\x88\x01\x01\x12*\n" +
-	"\x10removed_replicas\x18\xd3\x01 \x03(\rR\x0fremovedReplicasB\x14\n" +
+	"\x10removed_replicas\x18\xd3\x01 \x03(\rR\x0fremovedReplicas\x12+\n" +
+	"\x11has_restored_work\x18\xd4\x01 \x01(\bR\x0fhasRestoredWorkB\x14\n" +
 	"\x12_fallback_replicasB\x10\n" +
 	"\x0e_address_index\"\x8f\x02\n" +
 	"\tJobRecord\x12-\n" +

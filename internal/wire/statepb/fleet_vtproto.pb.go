@@ -519,6 +519,7 @@ func (m *ServiceRecord) CloneVT() *ServiceRecord {
 	r.PreemptionClockMs = m.PreemptionClockMs
 	r.LacksVictims = m.LacksVictims
 	r.Job = m.Job.CloneVT()
+	r.HasRestoredWork = m.HasRestoredWork
 	if rhs := m.Resizes; rhs != nil {
 		tmpContainer := make([]*ResizeRecord, len(rhs))
 		for k, v := range rhs {
@@ -1651,6 +1652,9 @@ func (this *ServiceRecord) EqualVT(that *ServiceRecord) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.HasRestoredWork != that.HasRestoredWork {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -3777,6 +3781,18 @@ func (m *ServiceRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HasRestoredWork {
+		i--
+		if m.HasRestoredWork {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xd
+		i--
+		dAtA[i] = 0xa0
+	}
 	if len(m.RemovedReplicas) > 0 {
 		var pksize2 int
 		for _, num := range m.RemovedReplicas {
@@ -5435,6 +5451,9 @@ func (m *ServiceRecord) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 2 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if m.HasRestoredWork {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -11023,6 +11042,26 @@ func (m *ServiceRecord) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field RemovedReplicas", wireType)
 			}
+		case 212:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasRestoredWork", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasRestoredWork = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
