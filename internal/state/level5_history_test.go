@@ -15,7 +15,7 @@ func (g *historyGenerator) listRaiseRemedies(level uint32) (commands [][]byte) {
 		return nil
 	}
 	obstacles := g.state.PlanRaise().Obstacles
-	if len(obstacles) == 0 {
+	if len(obstacles) == 0 || obstacles[0] == g.state.orchestrator.ExplainRestoreGrace() {
 		return nil
 	}
 	name := strings.Split(obstacles[0], `"`)[1]
