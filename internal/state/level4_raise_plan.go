@@ -20,6 +20,15 @@ const (
 
 // PlanRaise returns what a raise to FeatureLevel would do. It changes nothing, and its result is in no hash.
 func (s *State) PlanRaise() *api.RaisePlan {
+	plan := s.PlanRestore()
+	if obstacle := s.orchestrator.ExplainRestoreGrace(); s.IsBelowLevel5() && obstacle != "" {
+		plan.Obstacles = append(plan.Obstacles, obstacle)
+	}
+	return plan
+}
+
+// PlanRestore is PlanRaise for the raise in a restore of s, which does not wait for the grace period of an earlier restore.
+func (s *State) PlanRestore() *api.RaisePlan {
 	plan := &api.RaisePlan{}
 	if !s.IsBelowLevel5() {
 		return plan
@@ -46,9 +55,6 @@ func (s *State) PlanRaise() *api.RaisePlan {
 	}
 	if plan.Obstacles = trial.orchestrator.ListRaiseObstacles(); len(plan.Obstacles) == 0 {
 		plan.AddedMountKeys = trial.orchestrator.ListAddedMountKeys()
-	}
-	if obstacle := s.orchestrator.ExplainRestoreGrace(); obstacle != "" {
-		plan.Obstacles = append(plan.Obstacles, obstacle)
 	}
 	for _, list := range []*[]string{&plan.Obstacles, &plan.Losses, &plan.Warnings} {
 		if count := len(*list); count > maxPlanEntries {

@@ -39,5 +39,6 @@ func TestRaiseWaitsForTheGracePeriodOfARestoreWithoutASharedVolume(t *testing.T)
 	c.applyAndSettle(buildRemoveService("db"))
 	c.executeReports(&statepb.Report{FeatureLevel: 6}, 0, 1, 2, 3)
 	require.Len(t, c.state.PlanRaise().Obstacles, 1)
+	require.Empty(t, c.state.PlanRestore().Obstacles)
 	c.expectResult("root", codeConflict, "the restore's grace period", &api.Operation{Kind: &api.Operation_SetFeatureLevel{SetFeatureLevel: &api.SetFeatureLevel{Level: 6}}})
 }

@@ -52,7 +52,7 @@ func parseRestoreSource(info *client.BackupInfo, snapshot io.Reader) (*RestoreSo
 	}
 	source := &RestoreSource{BackupInfo: info}
 	if backupState.IsBelowLevel6() {
-		source.RaisePlan = backupState.PlanRaise()
+		source.RaisePlan = backupState.PlanRestore()
 	}
 	return source, nil
 }
