@@ -1,0 +1,15 @@
+# The cost of the rules of level 6
+
+`quorate-lab execute --workers 19600 --tasks 300000 --rate 4000 --duration 30s` ran four times for each commit, alternately and after one warm-up, on an otherwise idle
+virtual machine with 32 AMD EPYC cores. Each cluster had its commit's newest level. The workload has no volumes, jobs or quotas.
+
+| Measure | 1a39c0b6 (0.5.0) | 59c01243 |
+| --- | ---: | ---: |
+| Serial time of a command, each run | 53.3, 55.1, 50.4, 61.4 µs | 54.5, 55.5, 50.0, 70.1 µs |
+| The median of those | 54.2 µs | 55.0 µs |
+| Bytes allocated for a command | 17,600 to 17,800 | 18,200 to 18,300 |
+| Live heap | 197 to 198 MiB | 208 MiB |
+| Median wall time, with the setup | 20.6 s | 21.6 s |
+
+The difference in a command's time is smaller than that between runs. The heap is 5% larger, which has not been profiled; a task's record has grown by 8 bytes for
+[standby tasks](move-transaction.md). The main job has not been measured on a cluster at level 6.
