@@ -25,7 +25,7 @@ Returning the slot to the old revision does not help while the rollout runs, bec
 The volume oracle found two gaps in that rule, in 10 of 20,000 histories of moves. A slot whose update drops the moved volume is not in the group, although its old task mounts the volume. And a rollout that has tolerated its failures
 completes, and drops the revision of the task that still runs. The move now waits for every slot with a predecessor that it cannot return to.
 
-A second tester showed that the rollout has to wait for the move too ([TASK-225](bugs/task-225-update-during-stop-of-move.md)). With that, the move waits only for a replacement that is under way ([TASK-226](bugs/task-226-move-and-update-wait-for-each-other.md)).
+A second tester showed that the rollout has to wait for the move too ([TASK-225](bugs/task-225-update-during-stop-of-move.md)). With that, the move need not wait for a rollout that lacks room ([TASK-226](bugs/task-226-move-and-update-wait-for-each-other.md)).
 
 ## The restart on the source
 

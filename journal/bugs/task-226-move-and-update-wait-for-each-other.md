@@ -6,8 +6,10 @@
 
 **Cause.** A move waited for every running rollout that had yet to finish one of its replicas.
 
-**Fix.** Once the passes have converged, the move returns a slot whose successor has no worker to the revision that runs, and moves that. It no longer waits for slots that the rollout has not taken, because the rollout now
-[waits for their restart](task-225-update-during-stop-of-move.md). The update then continues on the target.
+**Fix.** Once the passes have converged, the move returns a slot whose successor has no worker to the revision that runs, and moves that. The rollout
+[waits for the restart](task-225-update-during-stop-of-move.md), and then continues on the target.
+
+**Rejected.** The first fix also stopped waiting for the slots that any running rollout had not taken yet. In the volume oracle's seed 304594, that rollout then replaced a moved task before it had started.
 
 **Cost.** The target needs the old image too. While such a move waits for its target, the rollout takes the slot again after each check, which renews its progress deadline.
 

@@ -6,6 +6,6 @@
 
 **Cause.** The cancellation guaranteed the source only to slots whose last task had been there. The new slot had never had one.
 
-**Fix.** A cancellation after the stop guarantees the source to every waiting replica of the group whose constraints admit it. Such a replica has no reserved resources, so it still needs room.
+**Fix.** A cancellation after the stop guarantees the source to every waiting replica of the group whose constraints admit it. Such a replica has no reserved resources, so it still needs room, and no rollout waits for its start. The volume oracle's seed 306304 showed that such a wait never ends.
 
 **Test.** `TestCancelledMoveOfADrainStartsAReplicaThatWasAddedAfterTheStop`.

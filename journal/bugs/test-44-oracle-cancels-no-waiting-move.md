@@ -8,4 +8,6 @@
 
 **Fix.** When no other remedy works, the oracle cancels a move that has stopped no task and says what it waits for. The slot must then still run.
 
+Seed 303341 of the moves showed another false alarm: the oracle expected a move to wait for the task of a job that had since become a service. It now checks the current mode too.
+
 **Test.** `TestCancellationOfAWaitingMoveReleasesTheRemediesOfOtherReplicas`.

@@ -18,7 +18,8 @@ func (c *rolloutController) isStoppedByMove(s *store.Service, number uint32) boo
 		return false
 	}
 	if sl.Reservation.GetIsGuaranteed() {
-		return c.store.Workers.Get(sl.Reservation.WorkerIndex).CanAct()
+		// If the replica cannot start all the same, as one that was added after the stop, the update may be what makes it fit.
+		return c.scheduler.AcceptsInSlot(c.store.Workers.Get(sl.Reservation.WorkerIndex), s.GetSlotRevision(sl), number)
 	}
 	return c.store.Catalog.CountMovingCopies() > 0 && c.scheduler.FindAffinity(s.GetSlotRevision(sl), number).IsSuspended
 }

@@ -118,3 +118,21 @@ func TestMoveLetsAnUpdateThatLacksRoomContinueOnItsTarget(t *testing.T) {
 	require.Equal(t, []string{"worker-1 v2 2000"}, s.listServingTasks())
 	require.Equal(t, api.RolloutState_ROLLOUT_STATE_COMPLETED, s.getService("db").RolloutState)
 }
+
+func TestUpdateReachesAReplicaThatWasAddedAfterTheStopAndLacksRoom(t *testing.T) {
+	s, db := newContainerSimulation(t, 2), makeMountingSpec("db", 1, namedText+" instance: 1")
+	s.deployOnSource(db)
+	s.stateCapacity(0, 150, 0)
+	s.beginMove()
+	s.advanceMove(api.MovePhase_MOVE_PHASE_FINISHING)
+	s.scaleService("db", 2)
+	s.cancelDataMove()
+	s.runMoves(5, nil)
+	require.Len(t, s.listServingTasks(), 1)
+
+	db = makeMountingSpec("db", 2, namedText+" instance: 1")
+	db.Task.CpuMillis = 50
+	require.NoError(t, s.tryDeploy(db))
+	s.runMoves(60, nil)
+	require.Equal(t, []string{"worker-0 v1 50", "worker-0 v1 50"}, s.listServingTasks())
+}

@@ -87,8 +87,9 @@ func (o currentMoveRules) checkAndAdvance(move *statepb.MoveRecord, target *stor
 		o.enforceDeadline(next)
 		return
 	}
+	var blockedServices map[uint64]bool
 	if isCopying {
-		o.reinstatePredecessors(move)
+		blockedServices = o.reinstatePredecessors(move)
 	}
 	groups := o.listMovedGroups(move)
 	if failure := o.explainDivergence(move, groups); failure != "" {
@@ -106,7 +107,7 @@ func (o currentMoveRules) checkAndAdvance(move *statepb.MoveRecord, target *stor
 	refusal = cmp.Or(refusal, o.reconcileStandbyTasks(next, replicas, refusal == ""))
 	switch {
 	case isCopying:
-		o.suspendIfReady(next, replicas, refusal)
+		o.suspendIfReady(next, replicas, refusal, blockedServices)
 	case refusal != "":
 		o.cancelMove(next, "worker "+target.Spec.GetName()+" can no longer take the tasks: "+refusal)
 	default:
@@ -122,7 +123,9 @@ func isRolloutRunning(s *store.Service) bool {
 
 // reinstatePredecessors returns each slot of move whose update has halted, or has found no worker, to the revision of the task that still
 // runs. That revision then starts on the target, or on the source again, and a running rollout takes the slot after that.
-func (o currentMoveRules) reinstatePredecessors(move *statepb.MoveRecord) {
+// It returns the IDs of those slots' services.
+func (o currentMoveRules) reinstatePredecessors(move *statepb.MoveRecord) map[uint64]bool {
+	blockedServices := map[uint64]bool{}
 	for _, id := range o.listMountingTasks(move) {
 		t := o.store.FindTask(id)
 		s := o.store.FindService(t.Template.ServiceID)
@@ -133,17 +136,18 @@ func (o currentMoveRules) reinstatePredecessors(move *statepb.MoveRecord) {
 		isBlocked := !isRolloutRunning(s) || sl.Phase == store.PhaseUnplaced && move.Progress.GetIsConverged()
 		// A completed rollout has dropped the earlier revisions.
 		if isBlocked && s.Config.ResolveRevision(t.Revision).Template.RunsLike(t.Template) {
-			s = o.store.EditServiceOf(t)
+			s, blockedServices[s.ID] = o.store.EditServiceOf(t), true
 			o.store.WriteSlot(s, t.Slot, o.tasks.reinstate(sl))
 			if o.tasks.isOutdated(s, id) {
 				o.revisions.rules.revisitSlot(s, t.Slot, move.Cause)
 			}
 		}
 	}
+	return blockedServices
 }
 
 // suspendIfReady stores the writable record move, and stops its tasks unless it has to wait. refusal says why the target cannot take replicas.
-func (o currentMoveRules) suspendIfReady(move *statepb.MoveRecord, replicas []movedReplica, refusal string) {
+func (o currentMoveRules) suspendIfReady(move *statepb.MoveRecord, replicas []movedReplica, refusal string, blockedServices map[uint64]bool) {
 	source, target := o.store.GetMoveWorkers(move)
 	hasConverged := move.Progress.GetIsConverged() && move.Progress.Problem == "" && source.CanAct() && source.HasUsableStore()
 	previousJobWaitClockMs := move.JobWaitClockMs
@@ -153,7 +157,7 @@ func (o currentMoveRules) suspendIfReady(move *statepb.MoveRecord, replicas []mo
 	case refusal != "":
 		move.Obstacle = "worker " + target.Spec.GetName() + " cannot take the tasks yet: " + refusal
 	default:
-		move.Obstacle = cmp.Or(o.explainUpdate(move, replicas), o.explainPreparation(move))
+		move.Obstacle = cmp.Or(o.explainUpdate(move, replicas, blockedServices), o.explainPreparation(move))
 	}
 	if hasConverged && move.Obstacle == "" {
 		waitClockMs := cmp.Or(previousJobWaitClockMs, max(o.store.ClockMs, 1))
@@ -168,9 +172,9 @@ func (o currentMoveRules) suspendIfReady(move *statepb.MoveRecord, replicas []mo
 	o.store.WriteMove(move)
 }
 
-// explainUpdate names a replica of move whose task is being replaced, or returns "". After a stop, its slot would continue with
-// a revision that may start on no worker.
-func (o currentMoveRules) explainUpdate(move *statepb.MoveRecord, replicas []movedReplica) string {
+// explainUpdate names a replica of move whose task is being replaced, or is about to be, or returns "". After a stop, its slot would continue with
+// a revision that may start on no worker. The rollouts of blockedServices cannot continue before the move.
+func (o currentMoveRules) explainUpdate(move *statepb.MoveRecord, replicas []movedReplica, blockedServices map[uint64]bool) string {
 	replicas = slices.Clip(replicas)
 	for _, id := range o.listMountingTasks(move) {
 		// If the slot's revision has dropped the moved instances, only its predecessor mounts them.
@@ -184,7 +188,7 @@ func (o currentMoveRules) explainUpdate(move *statepb.MoveRecord, replicas []mov
 		if sl == nil || sl.TaskID == 0 && sl.PredecessorID == 0 {
 			continue
 		}
-		if isRolloutRunning(s) && s.Rollout.WaitsFor(sl) {
+		if isRolloutRunning(s) && (s.Rollout.WaitsFor(sl) || !s.Config.IsCurrent(sl.Revision) && !blockedServices[s.ID]) {
 			return fmt.Sprintf("service %s is being updated; wait for that, or halt it with 'quorate service pause %[1]s'", s.GetName())
 		}
 		if sl.PredecessorID != 0 || sl.AwaitedTaskID != 0 {

@@ -102,7 +102,7 @@ func (w *world) recordStoppedTasks(source *machine, tasks []*task) {
 		case !t.spec.Job:
 			w.statistics.countEvent("replicas stopped by a move")
 			w.moves.stopped = append(w.moves.stopped, stoppedReplica{t, service.Version})
-		case t.spec.Task.EqualVT(service.Spec.Task):
+		case service.Spec.Job && t.spec.Task.EqualVT(service.Spec.Task):
 			reportViolation(JobInterruptedByMove, "a move has stopped %v before its drain timeout", t)
 		}
 	}
