@@ -55,7 +55,7 @@ func TestChangedScheduleKeepsOnlyADueInstantOfBothCalendars(t *testing.T) {
 		intervalMs       uint32
 		expressionSuffix string
 		expectedRunCount int
-	}{{hour / 2, "", 0}, {3 * hour / 2, "", 0}, {2 * hour, "", 0}, {hour, " changed", 0}, {hour, "", 1}} {
+	}{{hour / 2, "", 0}, {3 * hour / 2, "", 0}, {2 * hour, "", 0}, {50 * 60_000, "", 0}, {hour, " changed", 0}, {hour, "", 1}} {
 		c := newCluster(t)
 		c.jumpTime(30*24*hourMs - c.clockMs%(30*24*hourMs) + 1000)
 		earlier := buildScheduledJob("backup", 0)

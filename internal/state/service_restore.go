@@ -12,10 +12,13 @@ import (
 )
 
 // selectRestoredSpec returns the spec for the tombstone of service. A restore adds all replicas at once and has no revision to roll
-// back to, so that is the spec of a replica that service would add now. If it is not the newest, unfinishedRevision is the number of that.
+// back to, so that is the spec of a replica that service would add now, unless all replicas run the newest.
+// If it is not the newest, unfinishedRevision is the number of that.
 func selectRestoredSpec(st *store.Store, service *store.Service) (_ *api.ServiceSpec, unfinishedRevision uint64) {
 	newest, working := service.Config.Spec, service.GetNewSlotRevision(st).Spec
-	if working == newest || newest.GetJob() || working.GetJob() || !store.ReplacesTasks(working, newest) {
+	_, runningCount := st.CountTasksOf(service, service.Config.ParsedRevision)
+	isRunByAll := runningCount > 0 && runningCount >= service.Slots.Len()
+	if working == newest || isRunByAll || newest.GetJob() || working.GetJob() || !store.ReplacesTasks(working, newest) {
 		return newest, 0
 	}
 	working = working.CloneVT()

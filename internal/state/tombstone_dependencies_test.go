@@ -33,7 +33,15 @@ func TestRestoreNamesAnUnfinishedUpdateAndReturnsTheRevisionBeforeIt(t *testing.
 			c.failUpdate()
 			require.Equal(c.t, api.RolloutState_ROLLOUT_STATE_PAUSED, c.getService("team-app").RolloutState)
 		}, true, "v1"},
-		"canary":        {func(c *cluster) { c.applyOperations(buildRelease("v2", 1)); settleRollout(c) }, true, "v1"},
+		"canary": {func(c *cluster) { c.applyOperations(buildRelease("v2", 1)); settleRollout(c) }, true, "v1"},
+		"only canaries": {func(c *cluster) {
+			release := buildRelease("v2", 1)
+			release.GetDeployService().Spec.Replicas = nil
+			c.applyOperations(buildScale("team-app", 1))
+			c.applyOperations(release)
+			settleRollout(c)
+			require.Equal(c.t, api.RolloutState_ROLLOUT_STATE_AWAITING_PROMOTION, c.getService("team-app").RolloutState)
+		}, false, "v2"},
 		"active update": {func(c *cluster) { c.applyOperations(buildRelease("v2", 0)) }, true, "v1"},
 		"active rollback": {func(c *cluster) {
 			c.applyOperations(buildRelease("v2", 0))

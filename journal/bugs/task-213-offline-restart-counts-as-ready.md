@@ -1,4 +1,4 @@
-# TASK-213: a task that was restarted offline counted as ready before its health check had passed
+# TASK-213: a task that was restarted offline counted as ready before its health check had passed (partly fixed)
 
 Found by two independent testers (models).
 
@@ -17,3 +17,6 @@ A status that takes readiness back would let the run continue. It would need a f
 **Tests.** `TestRestartedTaskGetsConnectionsOnlyWhenItIsReady`, `TestRestartedRunThatIsUnreadyWhenTheLeaseReturnsFails`, `TestRestartedRunThatHasPassedItsHealthCheckContinues` and `TestAdoptedRunThatIsUnreadyFails`.
 
 **Cost.** A run that is still starting when the outage ends is replaced, as its task would have been without offline restarts. The drivers' records gain the optional field `was_healthy`.
+
+**What remains.** Since the fix of [TASK-227](task-227-brief-lease-stops-offline-restart.md), the managers list such a task as ready for 10 s after the outage, and throughout a pause. If only the worker was cut off, a rollout or a scale-down can
+rely on it for those 10 s. No test shows that yet.

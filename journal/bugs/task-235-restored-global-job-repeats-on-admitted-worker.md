@@ -1,4 +1,4 @@
-# TASK-235: a restored global job ran again on a worker that the backup excluded
+# TASK-235: a restored global job ran again on a worker that the backup excluded (partly fixed)
 
 **Found by** an independent tester of the fixes (a model), as a gap in the fix of [TASK-184](task-184-restore-repeats-global-job.md).
 
@@ -11,3 +11,6 @@
 **Cost.** Until then, the job also fails on a worker that is really new.
 
 **Test.** `TestRestoredGlobalJobStartsNoTaskOnAWorkerThatIsAdmittedLater`.
+
+**What remains.** A global job that was complete in the backup is not marked, so it runs on a worker that is admitted after the restore, even if the old cluster has run it there.
+`TestGlobalJobThatIsCompleteInTheBackupStartsNoTaskOnAWorkerThatIsAdmittedLater` is expected to fail.

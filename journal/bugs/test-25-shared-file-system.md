@@ -27,3 +27,7 @@ One `sync` before stage 3 would leave the tests dependent on each other's writes
 **Cost.** By the recorded durations, stage 3 takes about 200 s longer on 32 cores.
 
 **What remains.** A plain `go test`, and `scripts/test` without root or loop devices, still use the disk. A real worker's `syncfs` likewise delayed a manager on the same file system ([HALT-97](halt-97-move-syncs-the-file-system.md)).
+
+**After the fix of HALT-97.** The three tests ran once with the race detector on the machine's ext4 disk, beside seven tests of moves, and beside `dd` rewriting two files of 2.5 GiB without a sync. The dirty
+pages reached 4.8 GiB, and the load average was about 36. All ten passed. That run was not repeated on 0.5.0, so the cause is still inferred. The directive `//test:disk` now keeps the tests of
+`internal/replica` and `internal/e2e/install` on the disk.

@@ -5,9 +5,12 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/samber/lo"
+
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/internal/state/query"
 	"github.com/quorate/quorate/internal/state/store"
+	"github.com/quorate/quorate/internal/verify/knownissue"
 )
 
 // restoreAndSettle makes the current state that of a restored cluster, and lets 5 s pass.
@@ -148,4 +151,19 @@ func TestRestoredGlobalJobStartsNoTaskOnAWorkerThatIsAdmittedLater(t *testing.T)
 		}
 		s.requireJobResult(4, 0)
 	}
+}
+
+func TestGlobalJobThatIsCompleteInTheBackupStartsNoTaskOnAWorkerThatIsAdmittedLater(t *testing.T) {
+	s, job := newRegionalSimulation(t, 2), makeScheduledJob("web", 1)
+	job.Global, job.Replicas, job.Schedule = true, nil, nil
+	s.setAvailability("worker-0", drain)
+	s.deployService(job)
+	s.advanceClock(5000)
+	s.exitTasks(0)
+	s.requireJobResult(1, 0)
+	// The old cluster may have activated worker-0 after the backup, and run the job there.
+	s.restoreAndSettle()
+	s.setAvailability("worker-0", active)
+	s.advanceClock(5000)
+	knownissue.ExpectFailure(t, "TASK-235", lo.Validate(len(s.listAssignedTasks("web")) == 0, "a task has started after the restore"))
 }
