@@ -30,8 +30,8 @@ func (s *simulation) classifyMovedStart(parent *Orchestrator, t *store.Task) (is
 	w := s.fleet.store.GetWorkerOf(t.ID)
 	for _, mount := range t.Volumes.ListMounts() {
 		before, after := parent.store.Catalog.FindMove(mount.InstanceKey), s.fleet.store.Catalog.FindMove(mount.InstanceKey)
-		isMoving = isMoving || before.GetSourceStoreId() == w.StoreID || after.GetSourceStoreId() == w.StoreID
-		isGuaranteed = isGuaranteed || before.GetSourceStoreId() == w.StoreID && after == nil
+		wasSource, isSource := before != nil && before.SourceStoreId == w.StoreID, after != nil && after.SourceStoreId == w.StoreID
+		isMoving, isGuaranteed = isMoving || wasSource || isSource, isGuaranteed || wasSource && after == nil
 	}
 	if owner := parent.store.FindService(t.Template.ServiceID); owner != nil && owner.GetSlot(t.Slot) != nil {
 		reservation := owner.GetSlot(t.Slot).Reservation

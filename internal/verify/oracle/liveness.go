@@ -35,6 +35,7 @@ func (w *world) checkLiveness() {
 		if messages = w.listWaitingSlots(); len(messages) == 0 {
 			return
 		}
+		w.cancelAdvice = nil
 		// A slot may wait for another, so one working remedy suffices.
 		if slices.ContainsFunc(w.random.Perm(len(messages)), func(index int) bool {
 			w.logStep("? %s", messages[index])

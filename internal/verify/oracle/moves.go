@@ -30,11 +30,14 @@ func (w *world) moveVolumeWithData() outcome {
 	return classifyResult(w.submitCommand(&api.Operation{Kind: &api.Operation_MoveVolume{MoveVolume: move}}))
 }
 
-// cancelWaitingMove cancels a move that has stopped no task and says what it waits for, as the rejections that it causes advise. It reports
-// whether there was one.
+// cancelWaitingMove cancels a move that has stopped no task and says what it waits for, if one of cancelAdvice names its
+// volume, or none. It reports whether there was one.
 func (w *world) cancelWaitingMove() bool {
 	instance := findFirst(w.cluster.listInstances(), func(instance *api.VolumeInstanceInfo) bool {
-		return instance.Move.GetMessage() != "" && instance.Move.Phase == api.MovePhase_MOVE_PHASE_COPYING
+		return instance.Move.GetMessage() != "" && instance.Move.Phase == api.MovePhase_MOVE_PHASE_COPYING &&
+			slices.ContainsFunc(w.cancelAdvice, func(rejection string) bool {
+				return strings.Contains(rejection, instance.Volume) || strings.Contains(rejection, "one of its volumes")
+			})
 	})
 	return instance != nil && isApplied(w.submitCommand(&api.Operation{Kind: &api.Operation_MoveVolume{
 		MoveVolume: &api.MoveVolume{Volume: instance.Volume, Instance: instance.Number, Cancel: true},

@@ -85,6 +85,9 @@ func (w *world) followMessage(message string, draft *deployment, depth int) bool
 	if depth > maxRemedyDepth {
 		return false
 	}
+	if depth > 0 && strings.Contains(message, "--cancel'") {
+		w.cancelAdvice = append(w.cancelAdvice, message)
+	}
 	for _, index := range w.random.Perm(len(remedies)) {
 		if groups := remedies[index].pattern.FindStringSubmatch(message); groups != nil && remedies[index].apply(w, advice{groups, draft, depth}) {
 			return true

@@ -55,6 +55,8 @@ type world struct {
 	level4Machines map[string]*machine
 	// isRepaired is set once every program works.
 	isRepaired bool
+	// cancelAdvice holds the rejections of the current round of remedies that advise the cancellation of a move.
+	cancelAdvice []string
 
 	random     *rand.Rand
 	statistics *Statistics
