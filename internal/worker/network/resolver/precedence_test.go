@@ -5,6 +5,7 @@ import (
 	"net/netip"
 	"os"
 	"path/filepath"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -53,7 +54,13 @@ func TestNameOfALaterNetworkWaitsForTheEarlierOnes(t *testing.T) {
 					GetClientKey(netip.MustParseAddr("127.0.0.1")): Client{Networks: []string{"own", "shared"}},
 					GetNetworkKey("shared"):                        Network{}, GetNameKey("shared", "redis"): createServiceRecord(sharedAddress),
 				}))
-				time.AfterFunc(time.Second, func() { writeRecords(t, writer, test.fetched) })
+				// The query can be answered before the last record is written.
+				var fetch sync.WaitGroup
+				defer fetch.Wait()
+				fetch.Go(func() {
+					time.Sleep(time.Second)
+					writeRecords(t, writer, test.fetched)
+				})
 				recorder := &recordingWriter{}
 				newHandler(records, nil).ServeDNS(recorder, new(dns.Msg).SetQuestion(test.query, dns.TypeA))
 				if test.expected == "" {
