@@ -29,6 +29,8 @@ const (
 
 	// maxWorkerTasks bounds the status updates and the live task IDs held for one worker.
 	maxWorkerTasks = 1 << 15
+	// maxListedLiveTasks is the number of a worker's live task IDs that are searched linearly.
+	maxListedLiveTasks = 64
 
 	// recentHeartbeatAge is the age up to which a heartbeat shows that a worker that is down has returned.
 	recentHeartbeatAge = 2 * streampb.HeartbeatInterval

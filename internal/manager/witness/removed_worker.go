@@ -13,9 +13,6 @@ import (
 	"github.com/quorate/quorate/internal/wire/workerpb"
 )
 
-// liveTasks holds the IDs of the tasks that have a process, according to the statuses on one stream.
-type liveTasks map[uint64]struct{}
-
 // RemovedWorker is what one stream of a removed worker has carried.
 type RemovedWorker struct {
 	key           certificate.PublicKey
@@ -25,13 +22,13 @@ type RemovedWorker struct {
 
 // NewRemovedWorker returns the state of a new stream of the removed worker with key.
 func NewRemovedWorker(key certificate.PublicKey) *RemovedWorker {
-	return &RemovedWorker{key: key, liveTasks: liveTasks{}}
+	return &RemovedWorker{key: key}
 }
 
 // RecordStatusOfRemovedWorker applies status, which may be nil, to removed. If the worker has then acted on its final assignment, and has no
 // process, the reports say so for as long as a fence waits for that. storeKey is the key that the stream has proved, or nil.
 func (w *Witness) RecordStatusOfRemovedWorker(removed *RemovedWorker, status *workerpb.WorkerStatus, storeKey []byte) error {
-	if taskCount := len(removed.liveTasks) + len(status.GetStatusUpdates()); taskCount > maxWorkerTasks {
+	if taskCount := removed.liveTasks.count() + len(status.GetStatusUpdates()); taskCount > maxWorkerTasks {
 		return fmt.Errorf("worker reports %d tasks, limit %d", taskCount, maxWorkerTasks)
 	}
 	for _, statusUpdate := range status.GetStatusUpdates() {
@@ -40,7 +37,7 @@ func (w *Witness) RecordStatusOfRemovedWorker(removed *RemovedWorker, status *wo
 	if status != nil {
 		removed.changeCounter = status.ChangeCounter
 	}
-	if removed.changeCounter == math.MaxUint64 && len(removed.liveTasks) == 0 {
+	if removed.changeCounter == math.MaxUint64 && removed.liveTasks.count() == 0 {
 		w.mutex.Lock()
 		defer w.mutex.Unlock()
 		if len(storeKey) > 0 || w.stoppedWorkers[removed.key] == nil {
@@ -48,14 +45,6 @@ func (w *Witness) RecordStatusOfRemovedWorker(removed *RemovedWorker, status *wo
 		}
 	}
 	return nil
-}
-
-func (l liveTasks) applyStatusUpdate(statusUpdate *statepb.TaskStatusUpdate) {
-	if statusUpdate.Started && !statusUpdate.Exited {
-		l[statusUpdate.TaskId] = struct{}{}
-	} else {
-		delete(l, statusUpdate.TaskId)
-	}
 }
 
 // recordStopsOfRejoinedWorkers counts a removed worker as stopped once a new agent with its name has no process of a deleted task.
@@ -66,8 +55,8 @@ func (w *Witness) recordStopsOfRejoinedWorkers(workers *query.Reader) {
 		key, rejoinedKey := certificate.PublicKey([]byte(removedKey)), certificate.PublicKey(rejoined.GetKey())
 		w.rejoinedKeys[key] = rejoinedKey
 		o := w.observations[rejoinedKey]
-		if o != nil && o.liveTasks != nil && !o.lastSeenAt.IsZero() && !o.condition.LacksEngine &&
-			!slices.ContainsFunc(slices.Collect(maps.Keys(o.liveTasks)), isDeleted) {
+		if o != nil && o.hasStatus && !o.lastSeenAt.IsZero() && !o.condition.LacksEngine &&
+			!slices.ContainsFunc(o.liveTasks.listIDs(), isDeleted) {
 			w.stoppedWorkers[key] = nil
 		}
 	}

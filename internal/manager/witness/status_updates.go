@@ -119,7 +119,7 @@ func (w *Witness) settleReports(draft Draft) {
 			case pending.sequence != report.sequence:
 				// The worker has sent a newer status update.
 			case !draft.Committed.NeedsStatusUpdate(draft.Signer, observed.index, pending.statusUpdate):
-				delete(observed.statusUpdates, reference.taskID)
+				observed.deleteStatusUpdate(reference.taskID)
 			default:
 				pending.isRepeated = isOutdated
 				observed.enqueueStatusUpdate(pending)
@@ -154,6 +154,9 @@ func (c *statusUpdateCollector) examineWorker(o *observation) (isFinished bool) 
 		mustWait = mustWait || c.isFull || c.exceedsExitLimit(o.statusUpdates[taskID].statusUpdate)
 		return !mustWait && c.examineStatusUpdate(o, taskID)
 	})
+	if len(o.queuedTasks) == 0 {
+		o.queuedTasks = nil
+	}
 	c.hasDeferredExits = c.hasDeferredExits || mustWait
 	return len(o.queuedTasks) == 0 && o.changeCounter <= committedCounter
 }
@@ -215,7 +218,7 @@ func (c *statusUpdateCollector) examineStatusUpdate(o *observation, taskID uint6
 		}
 		pending.sequence, c.references = c.Sequence, append(c.references, statusUpdateReference{o, taskID})
 	} else if pending.changeCounter <= o.examinedCounter {
-		delete(o.statusUpdates, taskID)
+		o.deleteStatusUpdate(taskID)
 		return true
 	}
 	pending.isQueued = false
@@ -227,7 +230,7 @@ func (c *statusUpdateCollector) examineStatusUpdate(o *observation, taskID uint6
 // that never saw the task, or has forgotten it, sends no status update of its own.
 func (o *observation) inferExits(committed *state.State, signer int) {
 	for taskID, removedAtCounter := range committed.Fleet().ListStoppingTasks(o.index) {
-		if _, isLive := o.liveTasks[taskID]; isLive || removedAtCounter > o.changeCounter || o.statusUpdates[taskID].statusUpdate.GetExited() ||
+		if o.liveTasks.has(taskID) || removedAtCounter > o.changeCounter || o.statusUpdates[taskID].statusUpdate.GetExited() ||
 			o.withheldExits[taskID] != nil {
 			continue
 		}

@@ -38,6 +38,7 @@ type observation struct {
 	firstScanAt   time.Time
 	changeCounter uint64
 	liveTasks     liveTasks
+	// statusUpdates and queuedTasks are nil while they are empty, as they are for nearly all workers at any time.
 	statusUpdates map[uint64]pendingStatusUpdate
 	// queuedTasks holds the keys of the status updates that the next report examines.
 	queuedTasks []uint64
@@ -45,6 +46,8 @@ type observation struct {
 	examinedCounter uint64
 	// isQueued is set while the worker is in Witness.queue.
 	isQueued bool
+	// hasStatus is set once a status has been recorded.
+	hasStatus bool
 	// index is the worker's index at the last lookup.
 	index uint32
 }
@@ -107,16 +110,16 @@ func (w *Witness) RecordStatus(key certificate.PublicKey, status *workerpb.Worke
 			return fmt.Errorf("status update of task %d has a message of %d bytes, limit %d", statusUpdate.TaskId, len(statusUpdate.Message), statepb.MaxStatusUpdateMessageBytes)
 		}
 	}
-	isFirst := status.Complete || observed.statusUpdates == nil
+	isFirst := status.Complete || !observed.hasStatus
 	taskCount := len(status.StatusUpdates)
 	if !isFirst {
-		taskCount += max(len(observed.statusUpdates), len(observed.liveTasks))
+		taskCount += max(len(observed.statusUpdates), observed.liveTasks.count())
 	}
 	if taskCount > maxWorkerTasks {
 		return fmt.Errorf("worker reports %d tasks, limit %d", taskCount, maxWorkerTasks)
 	}
 	if isFirst {
-		observed.statusUpdates, observed.liveTasks = map[uint64]pendingStatusUpdate{}, map[uint64]struct{}{}
+		observed.hasStatus, observed.statusUpdates, observed.liveTasks = true, nil, liveTasks{}
 		observed.queuedTasks, observed.withheldExits = nil, nil
 	}
 	observed.changeCounter = status.ChangeCounter
@@ -148,8 +151,17 @@ func (o *observation) enqueueStatusUpdate(pending pendingStatusUpdate) {
 	if !pending.isQueued {
 		o.queuedTasks = append(o.queuedTasks, pending.statusUpdate.TaskId)
 	}
+	if o.statusUpdates == nil {
+		o.statusUpdates = map[uint64]pendingStatusUpdate{}
+	}
 	pending.isQueued, pending.sequence = true, 0
 	o.statusUpdates[pending.statusUpdate.TaskId] = pending
+}
+
+func (o *observation) deleteStatusUpdate(taskID uint64) {
+	if delete(o.statusUpdates, taskID); len(o.statusUpdates) == 0 {
+		o.statusUpdates = nil
+	}
 }
 
 func (w *Witness) enqueueWorker(observed *observation) {
