@@ -19,20 +19,23 @@ const (
 	earlierStreamPollInterval = 10 * time.Millisecond
 )
 
+func (w *workerStream) recordHeartbeatTime(now time.Time) {
+	w.lastHeartbeatOffset.Store(int64(now.Sub(w.openedAt)))
+}
+
 // waitForEarlierStream returns once the worker has no other stream with the same instance ID that could support a lease.
 // It returns witness.ErrDuplicateAgent if such a stream is in use.
 func (d *Dispatcher) waitForEarlierStream(ctx context.Context, worker *workerStream) error {
-	openedAt := time.Now()
-	worker.lastHeartbeatAt.Store(&openedAt)
+	worker.openedAt = time.Now()
 	for {
 		earlier := d.workers.find(worker.index)
 		if earlier == nil || worker.instanceID == 0 || earlier.instanceID != worker.instanceID {
 			return nil
 		}
-		switch lastHeartbeatAt := *earlier.lastHeartbeatAt.Load(); {
+		switch lastHeartbeatAt := earlier.openedAt.Add(time.Duration(earlier.lastHeartbeatOffset.Load())); {
 		case time.Since(lastHeartbeatAt) >= streampb.LeaseDuration:
 			return nil
-		case lastHeartbeatAt.Sub(openedAt) > lateHeartbeatDelay:
+		case lastHeartbeatAt.Sub(worker.openedAt) > lateHeartbeatDelay:
 			d.config.Witness.RecordDuplicateAgent(worker.stream.PeerKey(), time.Now())
 			return witness.ErrDuplicateAgent
 		}

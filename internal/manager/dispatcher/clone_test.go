@@ -15,7 +15,7 @@ import (
 )
 
 func TestSecondStreamOfOneInstanceIsAdmittedOnlyAfterTheFirst(t *testing.T) {
-	sendHeartbeat := func(_ *Dispatcher, first *workerStream) { first.lastHeartbeatAt.Store(new(time.Now())) }
+	sendHeartbeat := func(_ *Dispatcher, first *workerStream) { first.recordHeartbeatTime(time.Now()) }
 	for name, test := range map[string]struct {
 		delay         time.Duration
 		event         func(*Dispatcher, *workerStream)

@@ -23,8 +23,8 @@ type concentratedWorker struct {
 	stream  *trunk.Stream
 	// interceptor is nil, except in tests of a faulty manager. The session then sends through it.
 	interceptor trunk.Interceptor
-	// onClosed is called when the session has been closed.
-	onClosed func()
+	// openSessions counts the session until it has been closed.
+	openSessions *sync.WaitGroup
 
 	mutex sync.Mutex
 	// isBusy is set while a goroutine owns the session, and for good once the session is being closed.
@@ -154,7 +154,7 @@ func (w *concentratedWorker) drainInbox(isThrottled bool) {
 			if w.interceptor != nil {
 				w.interceptor.Close()
 			}
-			w.onClosed()
+			w.openSessions.Done()
 			return
 		}
 		isThrottled = false
@@ -175,6 +175,8 @@ func (w *concentratedWorker) takeMessage() (message transport.Encoded, isEnded, 
 		return message, w.isEnded, false
 	}
 	message, w.inbox[0] = w.inbox[0], transport.Encoded{}
-	w.inbox = w.inbox[1:]
+	if w.inbox = w.inbox[1:]; len(w.inbox) == 0 {
+		w.inbox = nil
+	}
 	return message, w.isEnded, true
 }

@@ -56,7 +56,7 @@ func (d *Dispatcher) ServeConcentrator(ctx context.Context, connection transport
 		// The end of the epoch closes the whole trunk.
 		worker := &workerStream{stream: stream, epoch: epoch, endEpoch: func(*certificate.Trust) {}}
 		sessions.Add(1)
-		served := &concentratedWorker{session: d.newSession(ctx, worker), stream: stream, onClosed: sessions.Done}
+		served := &concentratedWorker{session: d.newSession(ctx, worker), stream: stream, openSessions: &sessions}
 		if d.config.InterceptStream != nil {
 			served.interceptor = d.config.InterceptStream(stream)
 			worker.stream = served.interceptor

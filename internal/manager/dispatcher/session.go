@@ -5,7 +5,6 @@ import (
 	"errors"
 	"time"
 
-	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/internal/manager/requestgroup"
 	"github.com/quorate/quorate/internal/manager/witness"
 	"github.com/quorate/quorate/internal/wire/workerpb"
@@ -28,11 +27,11 @@ type session struct {
 	removed *witness.RemovedWorker
 	// storeKey is the verified key in the last status of the worker's store.
 	storeKey []byte
-	// closeTimer ends the stream of a removed worker, and one without a first request.
+	// closeTimer ends the stream of a removed worker, and one without a first request. It is nil while it is not running.
 	closeTimer *time.Timer
 
 	// request is set from decodeRequest until handleRequest, so that it does not stay in memory during a wait.
-	request     *workerpb.WorkerRequest
+	request     *pooledRequest
 	requestSize int
 	// unchargedTime is the cost of the messages since the last chargeTime, invalid ones included.
 	unchargedTime time.Duration
@@ -66,7 +65,7 @@ func (s *session) close() {
 	if !s.isAuthorized {
 		return
 	}
-	s.closeTimer.Stop()
+	s.stopCloseTimer()
 	s.requests.Wait()
 	s.dispatcher.workers.remove(s.worker)
 	// The message that ends a stream is charged too.
@@ -74,10 +73,17 @@ func (s *session) close() {
 	s.dispatcher.resources.streams.Release(s.worker.stream.PeerKey(), 1)
 }
 
-func (s *session) decodeRequest(encoded []byte) error {
-	s.request, s.requestSize = &workerpb.WorkerRequest{}, len(encoded)
-	err := api.DecodeBounded(encoded, s.request)
-	s.unchargedTime += estimateRequestTime(s.request, s.requestSize)
+func (s *session) stopCloseTimer() {
+	if s.closeTimer != nil {
+		s.closeTimer.Stop()
+		s.closeTimer = nil
+	}
+}
+
+func (s *session) decodeRequest(encoded []byte) (err error) {
+	s.request, err = decodePooledRequest(encoded)
+	s.requestSize = len(encoded)
+	s.unchargedTime += estimateRequestTime(&s.request.message, s.requestSize)
 	return err
 }
 
@@ -87,8 +93,8 @@ func (s *session) admit() (err error) {
 	case !s.isAuthorized:
 		return errors.New("the stream has been refused")
 	case s.removed == nil:
-		s.closeTimer.Stop()
-		err = s.dispatcher.admitAgent(s.ctx, s.worker, s.request.Agent)
+		s.stopCloseTimer()
+		err = s.dispatcher.admitAgent(s.ctx, s.worker, s.request.message.Agent)
 	}
 	s.isAdmitted = err == nil
 	return err
@@ -96,7 +102,8 @@ func (s *session) admit() (err error) {
 
 // handleRequest handles the last decoded request. After an error, the owner ends the stream.
 func (s *session) handleRequest() error {
-	request := s.request
+	request := &s.request.message
+	defer s.request.release()
 	s.request = nil
 	if s.removed != nil {
 		return s.handleRequestOfRemovedWorker(request)
@@ -146,8 +153,9 @@ func (s *session) handleWorkerRequest(request *workerpb.WorkerRequest) error {
 			return err
 		}
 		d.config.Metrics.Heartbeats.Inc()
-		worker.lastHeartbeatAt.Store(new(time.Now()))
-		if err := d.config.Witness.RecordHeartbeat(worker.stream.PeerKey(), worker.instanceID, heartbeat, time.Now()); err != nil {
+		now := time.Now()
+		worker.recordHeartbeatTime(now)
+		if err := d.config.Witness.RecordHeartbeat(worker.stream.PeerKey(), worker.instanceID, heartbeat, now); err != nil {
 			return err
 		}
 		if heartbeat.AcceptsPush && d.resources.responseBytes.GetDelay(worker.stream.PeerKey(), time.Now()) == 0 {
@@ -156,8 +164,8 @@ func (s *session) handleWorkerRequest(request *workerpb.WorkerRequest) error {
 		}
 		if heartbeat.Read && !heartbeat.AcceptsPush {
 			d.queueAssignmentRead(worker, heartbeat)
-		} else if reply := d.confirmLease(worker, heartbeat); reply != nil {
-			worker.stream.Send(&workerpb.WorkerResponse{Heartbeat: reply})
+		} else {
+			d.sendHeartbeatReply(worker, heartbeat)
 		}
 	}
 	if request.Secret != nil {

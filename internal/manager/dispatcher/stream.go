@@ -36,8 +36,9 @@ type workerStream struct {
 	instanceID uint64
 	// predatesStores is the result of that function for the description.
 	predatesStores bool
-	// lastHeartbeatAt is when the stream opened or last carried a heartbeat.
-	lastHeartbeatAt atomic.Pointer[time.Time]
+	// openedAt is set before the stream is registered. lastHeartbeatOffset is the time.Duration from then to its last heartbeat, or 0.
+	openedAt            time.Time
+	lastHeartbeatOffset atomic.Int64
 	// These belong to the stream's session. See collectAssignmentCredit.
 	creditedChangeCounter, creditedTaskID uint64
 
