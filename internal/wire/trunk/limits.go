@@ -8,8 +8,10 @@ import (
 )
 
 const (
-	// batchInterval is the least time between two batches that are not full. A frame on an idle trunk leaves at once.
-	batchInterval = time.Millisecond
+	// batchInterval is the least time between two batches that are not full, and deferredBatchInterval that if the second has
+	// no urgent frame. A frame on an idle trunk leaves at once.
+	batchInterval         = time.Millisecond
+	deferredBatchInterval = 5 * time.Millisecond
 	// Each end sends a frame in every keepaliveInterval, and ends the trunk after maxSilentIntervals without one. A worker
 	// that has left a frozen concentrator thus finds its earlier stream closed.
 	keepaliveInterval  = 250 * time.Millisecond

@@ -67,7 +67,7 @@ func (s *Stream) Send(message api.Message) {
 	s.sentSequence++
 	header := frame{kind: kindMessage, streamID: s.id, number: s.sentSequence}
 	t.batch.Data = api.AppendEncoded(header.appendHeader(t.batch.Data, size), message)
-	t.scheduleBatchLocked()
+	t.scheduleBatchLocked(s.isUrgent(message))
 }
 
 func (s *Stream) sendLargeMessage(message api.Message, size int) {

@@ -15,7 +15,6 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
@@ -49,9 +48,10 @@ type Manager struct {
 
 // Trunk is one end of a connection. It is safe for concurrent use.
 type Trunk struct {
-	connection  transport.Stream
-	quota       *Quota
-	batchSignal wait.Signal
+	connection transport.Stream
+	quota      *Quota
+	// batchSignal is notified for each frame, and urgentSignal for each urgent one.
+	batchSignal, urgentSignal wait.Signal
 	// silentIntervals counts the ticks of watchPeer since the last input.
 	silentIntervals atomic.Int32
 	// ended is closed when isEnded is set.
@@ -74,7 +74,7 @@ type Trunk struct {
 // New returns a trunk on connection, whose greeting is complete. It carries nothing before Run.
 func New(connection transport.Stream, quota *Quota) *Trunk {
 	return &Trunk{
-		connection: connection, quota: quota, batchSignal: wait.NewSignal(), streams: map[uint64]*Stream{},
+		connection: connection, quota: quota, batchSignal: wait.NewSignal(), urgentSignal: wait.NewSignal(), streams: map[uint64]*Stream{},
 		ended: make(chan struct{}), signatures: map[uint64]chan []byte{},
 		chunks: fairshare.NewQueue[chunkOwner, *chunk](fairshare.Resource{}, chunkBytes),
 	}
@@ -209,29 +209,5 @@ func (t *Trunk) addFrame(added frame) {
 
 func (t *Trunk) addFrameLocked(added frame) {
 	t.batch.Data = append(added.appendHeader(t.batch.Data, len(added.body)), added.body...)
-	t.scheduleBatchLocked()
-}
-
-func (t *Trunk) scheduleBatchLocked() {
-	if len(t.batch.Data) >= fullBatchBytes {
-		t.sendBatchLocked()
-	} else {
-		t.batchSignal.Notify()
-	}
-}
-
-func (t *Trunk) sendBatches(ctx context.Context) {
-	for t.batchSignal.Wait(ctx) {
-		t.mutex.Lock()
-		t.sendBatchLocked()
-		t.mutex.Unlock()
-		time.Sleep(batchInterval)
-	}
-}
-
-func (t *Trunk) sendBatchLocked() {
-	if len(t.batch.Data) > 0 {
-		t.connection.Send(&t.batch)
-		t.batch.Data = t.batch.Data[:0]
-	}
+	t.scheduleBatchLocked(added.kind != kindCredit)
 }

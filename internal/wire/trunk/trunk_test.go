@@ -16,6 +16,7 @@ import (
 	"github.com/quorate/quorate/internal/async/fairshare"
 	"github.com/quorate/quorate/internal/wire/streampb"
 	"github.com/quorate/quorate/internal/wire/transport"
+	"github.com/quorate/quorate/internal/wire/workerpb"
 )
 
 // linkBytesPerSecond is the bandwidth of each direction of a slowConnection.
@@ -216,5 +217,28 @@ func FuzzBatch(f *testing.F) {
 		}
 		manager.endStreams()
 		require.NoError(t, quota.Acquire(certificate.PublicKey{}, 1<<20))
+	})
+}
+
+func TestOnlyUrgentMessagesShortenTheIntervalOfBatches(t *testing.T) {
+	runTest(t, func(t *testing.T, f *fixture) {
+		atConcentrator, atManager := f.openStream(0)
+		measureDelay := func(sender, receiver *endpoint, message api.Message) time.Duration {
+			sentAt := time.Now()
+			sender.Send(message)
+			<-receiver.messages
+			return time.Since(sentAt).Round(time.Millisecond)
+		}
+		reply := &workerpb.WorkerResponse{Heartbeat: &workerpb.HeartbeatReply{Number: 1}}
+		time.Sleep(deferredBatchInterval)
+		require.Zero(t, measureDelay(atManager, atConcentrator, reply), "the trunk is idle")
+		require.Equal(t, deferredBatchInterval, measureDelay(atManager, atConcentrator, reply))
+		for _, urgent := range []*workerpb.WorkerResponse{
+			{AssignmentDelta: &workerpb.AssignmentDelta{}}, {Heartbeat: reply.Heartbeat, AssignmentUpdate: &workerpb.AssignmentUpdate{}}, {Secret: &workerpb.SecretReply{}},
+		} {
+			require.Equal(t, batchInterval, measureDelay(atManager, atConcentrator, urgent))
+		}
+		require.Zero(t, measureDelay(atConcentrator, atManager, &transport.Encoded{}), "the trunk is idle")
+		require.Equal(t, deferredBatchInterval, measureDelay(atConcentrator, atManager, &transport.Encoded{}))
 	})
 }
