@@ -1,4 +1,4 @@
-# LOSS-135: a deploy during the outage of a plugin deleted an existing volume (partly fixed)
+# LOSS-135: a deploy during the outage of a plugin deleted an existing volume
 
 **Found by** an independent tester of the operator's tools (a model).
 
@@ -9,13 +9,11 @@
 **Fix.** The worker removes only a volume with a worker's label ([LOSS-116](loss-116-removal-deletes-adopted-volume.md)). From feature level 6, a creation that is placed again deletes
 [no volume of a plugin](loss-130-copy-removal-deletes-plugin-data.md) at all.
 
-If the plugin returns inside the engine's creation, the engine puts the requested label on the existing volume. The worker therefore asks for the label only if the plugin has just listed its volumes without that name.
-A repeated creation that finds a volume without the label reports it as foreign.
+If the plugin returns inside the engine's creation, the engine puts the requested label on the existing volume, and the task would use that data. The worker therefore creates the volume only if the plugin has just
+listed its volumes without that name. Otherwise the order fails and is repeated. A repeated creation that finds a volume without the label reports it as foreign. The failure of another plugin does not count.
 
-**Cost.** Each creation with a plugin lists that plugin's volumes. If the list fails, `volume rm` later keeps the new volume, and the agent's log says so.
+A first fix only omitted the label, so the task still got the existing volume. No weaker check than the list exists: the engine gives the same answer for an absent volume and for a plugin that fails.
 
-**What remains.** If the plugin returns inside the engine's creation, the task still uses the existing volume, which the cluster never deletes. Refusing every creation without a list would stop a plugin that cannot list at all.
+**Cost.** Each creation with a plugin lists that plugin's volumes. A plugin that never answers the protocol's `List` gets no new local volume. The error names the remedy: `docker volume create`, and an external mount.
 
-**Tests.** `TestDeletionAfterAFailedCreationKeepsAForeignVolume`, `TestRetriedCreationRefusesAForeignVolume` and `TestDockerOwnsAPluginVolumeOnlyIfThePluginHasConfirmedItsAbsence`.
-
-**Test of the remainder.** The subtest `refusal` of the last one is expected to fail.
+**Tests.** `TestDeletionAfterAFailedCreationKeepsAForeignVolume`, `TestRetriedCreationRefusesAForeignVolume` and, with a real engine, `TestDockerOwnsAPluginVolumeOnlyIfThePluginHasConfirmedItsAbsence`.

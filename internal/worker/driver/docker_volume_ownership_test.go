@@ -15,28 +15,30 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/quorate/quorate/api"
-	"github.com/quorate/quorate/internal/verify/knownissue"
 )
 
-func TestDockerOwnsAPluginVolumeOnlyIfThePluginHasConfirmedItsAbsence(t *testing.T) {
-	f := newDockerFixture(t)
-	pluginName, engine := filepath.Base(f.secretsDirectory), f.GetTraits().Volumes
-	var names sync.Map
-	var isFailing atomic.Bool
+// failingPlugin is a volume plugin that recovers from a failure during the engine's creation of a volume.
+type failingPlugin struct {
+	volumeNames sync.Map
+	isFailing   atomic.Bool
+}
+
+func startFailingPlugin(t *testing.T, pluginName string) *failingPlugin {
+	plugin := &failingPlugin{}
+	t.Cleanup(func() { plugin.isFailing.Store(false) })
 	server := &http.Server{Handler: http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) { //nolint:gosec // Only the test's engine connects.
 		var volume struct{ Name string }
 		_ = json.NewDecoder(request.Body).Decode(&volume)
 		body := map[string]any{"Implements": []string{"VolumeDriver"}, "Volume": volume}
-		_, exists := names.Load(volume.Name)
+		_, exists := plugin.volumeNames.Load(volume.Name)
 		switch request.URL.Path {
 		case "/VolumeDriver.Create":
-			// The plugin recovers during the engine's creation.
-			isFailing.Store(false)
-			names.Store(volume.Name, true)
+			plugin.isFailing.Store(false)
+			plugin.volumeNames.Store(volume.Name, true)
 		case "/VolumeDriver.Remove":
-			names.Delete(volume.Name)
+			plugin.volumeNames.Delete(volume.Name)
 		case "/VolumeDriver.Get", "/VolumeDriver.List":
-			if isFailing.Load() || volume.Name != "" && !exists {
+			if plugin.isFailing.Load() || volume.Name != "" && !exists {
 				body["Err"] = "unavailable"
 			}
 		}
@@ -45,21 +47,26 @@ func TestDockerOwnsAPluginVolumeOnlyIfThePluginHasConfirmedItsAbsence(t *testing
 	require.NoError(t, os.MkdirAll("/run/docker/plugins", 0o700))
 	// See startVolumePlugin.
 	go server.Serve(lo.Must(net.Listen("unix", "/run/docker/plugins/"+pluginName+".sock"))) //nolint:errcheck // It never ends.
+	return plugin
+}
 
-	for _, isForeign := range []bool{false, true} {
-		name := pluginName + lo.Ternary(isForeign, "-foreign", "-new")
-		if isFailing.Store(isForeign); isForeign {
-			names.Store(name, true)
-		}
-		err := engine.CreateVolume(t.Context(), &api.Mount{Source: name, VolumeDriver: pluginName})
-		if isForeign {
-			t.Run("refusal", func(t *testing.T) {
-				knownissue.ExpectFailure(t, "LOSS-135", lo.Validate(err != nil, "the creation has accepted a volume that existed before"))
-			})
-		} else {
-			require.NoError(t, err)
-		}
-		require.Equal(t, !isForeign, lo.Must(engine.IsCreatedByWorker(t.Context(), name)), name)
-		lo.Must(shared.engine.VolumeRemove(t.Context(), name, client.VolumeRemoveOptions{}))
+func TestDockerOwnsAPluginVolumeOnlyIfThePluginHasConfirmedItsAbsence(t *testing.T) {
+	f := newDockerFixture(t)
+	pluginName, engine := filepath.Base(f.secretsDirectory), f.GetTraits().Volumes
+	plugin := startFailingPlugin(t, pluginName)
+	startFailingPlugin(t, pluginName+"-other").isFailing.Store(true)
+	newMount, foreignMount := &api.Mount{Source: pluginName + "-new", VolumeDriver: pluginName}, &api.Mount{Source: pluginName + "-foreign", VolumeDriver: pluginName}
+
+	require.NoError(t, engine.CreateVolume(t.Context(), newMount), "beside another plugin that fails")
+	require.True(t, lo.Must(engine.IsCreatedByWorker(t.Context(), newMount.Source)))
+
+	plugin.volumeNames.Store(foreignMount.Source, true)
+	plugin.isFailing.Store(true)
+	require.ErrorContains(t, engine.CreateVolume(t.Context(), foreignMount), "has not listed its volumes")
+	plugin.isFailing.Store(false)
+	require.True(t, lo.Must(engine.HasVolume(t.Context(), foreignMount)))
+	require.False(t, lo.Must(engine.IsCreatedByWorker(t.Context(), foreignMount.Source)))
+	for _, mount := range []*api.Mount{newMount, foreignMount} {
+		lo.Must(shared.engine.VolumeRemove(t.Context(), mount.Source, client.VolumeRemoveOptions{}))
 	}
 }

@@ -170,9 +170,10 @@ func (d *Driver) createVolume(ctx context.Context, request volumeRequest) (*volu
 	if !request.UsesPlugin() {
 		return d.createLocalVolume(ctx, createOptions)
 	}
-	if request.isDeletable && !d.isAbsentFromPlugin(ctx, request.Mount) {
-		d.config.Logger.Warn("the plugin has not confirmed that the volume is new, so `volume rm` will keep its data", "volume", request.Source)
-		createOptions.Labels = nil
+	if request.isDeletable {
+		if err := d.checkAbsentFromPlugin(ctx, request.Mount); err != nil {
+			return nil, err
+		}
 	}
 	created, err := d.getEngine().VolumeCreate(ctx, createOptions)
 	return &created.Volume, err
