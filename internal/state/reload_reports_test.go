@@ -141,13 +141,6 @@ func (h *reloadHistory) drawFalseMarker(known []*statepb.CopyMarker) *statepb.Co
 	return marker
 }
 
-// mayTakeCopyIDOfMove selects the markers of HALT-112, which is open below feature level 6: those that the managers' witnesses
-// do not report, and those with an ID that a move may get at the current time.
-func (h *reloadHistory) mayTakeCopyIDOfMove(copyID uint64) bool {
-	const sequenceBits = 20
-	return h.state.Fleet().IsCopyIDReserved(copyID) || int64(copyID>>sequenceBits) == h.state.getStore().TimeMs
-}
-
 func (h *reloadHistory) drawFalseVolumeUpdates(w *store.Worker) (updates []*statepb.VolumeUpdate) {
 	if w.StoreID == 0 {
 		return nil
@@ -156,7 +149,8 @@ func (h *reloadHistory) drawFalseVolumeUpdates(w *store.Worker) (updates []*stat
 	known := h.listKnownMarkers()
 	if assignment.RestoreId != 0 {
 		for range h.random.IntN(3) {
-			if marker := h.drawFalseMarker(known); !h.state.IsBelowLevel6() || !h.mayTakeCopyIDOfMove(marker.CopyId) {
+			// At feature level 5, the managers' witnesses do not report the other markers.
+			if marker := h.drawFalseMarker(known); !h.state.IsBelowLevel6() || !h.state.Fleet().MayMoveUseCopyID(marker.CopyId) {
 				updates = append(updates, &statepb.VolumeUpdate{RestoreId: assignment.RestoreId, CopyId: marker.CopyId, Marker: marker})
 			}
 		}

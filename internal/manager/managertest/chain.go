@@ -2,6 +2,8 @@
 package managertest
 
 import (
+	"bytes"
+	"crypto/sha256"
 	"fmt"
 	"testing"
 	"time"
@@ -61,6 +63,25 @@ func NewChainAtLevel(t testing.TB, featureLevel uint32) *Chain {
 	require.NoError(chain.t, err)
 	chain.Execute(state.Block{Reports: reports})
 	return chain
+}
+
+// Restore replaces the cluster with one at the same feature level that is restored from its snapshot.
+func (c *Chain) Restore() {
+	var snapshot bytes.Buffer
+	require.NoError(c.t, c.State.WriteSnapshot(&snapshot))
+	genesis, digest := c.Trust.Genesis().CloneVT(), sha256.Sum256(snapshot.Bytes())
+	genesis.RestoredSnapshotDigest = digest[:]
+	for index, manager := range genesis.Managers.Managers {
+		c.ManagerKeys[index] = certificate.GenerateKey()
+		key := c.ManagerKeys[index].Public()
+		manager.SigningKey = key[:]
+	}
+	var err error
+	c.Trust, err = certificate.NewTrust(api.Encode(genesis))
+	require.NoError(c.t, err)
+	c.State, err = state.Restore(c.Trust, &snapshot)
+	require.NoError(c.t, err)
+	c.sequence = 0
 }
 
 // Execute runs block at the next height.

@@ -154,8 +154,8 @@ func (c *volumeUpdateCollector) examineWorker(o *observation) (hasFit bool) {
 		if update.WorkerIndex = o.index; !fleet.NeedsVolumeUpdate(update) {
 			continue
 		}
-		if update.Marker != nil && fleet.IsCopyIDReserved(update.CopyId) {
-			// Feature level 5 would apply it.
+		if update.Marker != nil && c.Committed.IsBelowLevel6() && fleet.MayMoveUseCopyID(update.CopyId) {
+			// Feature level 5 would apply it, even if a move has reserved its ID.
 			continue
 		}
 		subject := state.GetVolumeUpdateSubject(update)

@@ -45,7 +45,7 @@ func newStoreFleet(t *testing.T, workerCount int) *storeFleet {
 func (f *storeFleet) joinWorker(name string, storeKey []byte) {
 	key := certificate.GenerateKey().Public()
 	f.chain.Apply(&api.Operation{Kind: &api.Operation_AddWorker{AddWorker: &api.AddWorker{
-		Spec: &api.WorkerSpec{Name: name, Key: key[:], CpuMillis: 1000, MemoryMib: 1024, Runtime: api.Runtime_RUNTIME_CONTAINER},
+		Spec: &api.WorkerSpec{Name: name, Key: key[:], CpuMillis: 1000, MemoryMib: 1024, Runtime: api.Runtime_RUNTIME_CONTAINER, Address: name},
 	}}})
 	f.keys, f.storeKeys = append(f.keys, key), append(f.storeKeys, storeKey)
 	require.NoError(f.t, f.BindAgent(key, &workerpb.AgentDescription{InstanceId: 5}, f.now))
@@ -96,7 +96,10 @@ func (f *storeFleet) runReports(signers ...int) (report *statepb.Report) {
 
 func (f *storeFleet) deployService(name, worker string, mounts ...*api.Mount) {
 	task := &api.TaskSpec{Image: "registry.test/db@sha256:" + strings.Repeat("a", 64), Container: &api.ContainerSpec{Mounts: mounts}}
-	service := &api.ServiceSpec{Name: name, Task: task, Placement: &api.Placement{Constraints: []string{"node.hostname==" + worker}}}
+	service := &api.ServiceSpec{Name: name, Task: task}
+	if worker != "" {
+		service.Placement = &api.Placement{Constraints: []string{"node.hostname==" + worker}}
+	}
 	f.chain.Apply(&api.Operation{Kind: &api.Operation_DeployService{DeployService: &api.DeployService{Spec: service}}})
 }
 
@@ -321,4 +324,37 @@ func TestMarkerOutsideAnInventoryIsNotReported(t *testing.T) {
 	reported := f.runReports(0).VolumeUpdates
 	require.Len(t, reported, 1)
 	require.Nil(t, reported[0].Marker)
+}
+
+func TestMarkerWithACopyIDOfAMoveIsNotReportedAtLevel5(t *testing.T) {
+	f := &storeFleet{scannedFleet: newScannedFleetAtLevel(t, 0, 5)}
+	f.chain.Restore()
+	f.chain.Apply(&api.Operation{Kind: &api.Operation_FinishRestore{FinishRestore: &api.FinishRestore{}}})
+	for index := range 3 {
+		f.joinWorker(fmt.Sprint("north-", index), createStoreKey())
+	}
+	f.runReports(0, 1)
+	f.runReports(0, 1)
+	restoreID := f.getAssignment(2).RestoreId
+	require.NotZero(t, restoreID)
+	for index := range 2 {
+		f.sendUpdates(index, &statepb.VolumeUpdate{RestoreId: restoreID})
+	}
+	f.runReports(0, 1)
+	f.startWriter(api.MountScope_MOUNT_SCOPE_LOCAL)
+	f.deployService("db", "", &api.Mount{Source: "data", Target: "/data", Scope: api.MountScope_MOUNT_SCOPE_LOCAL})
+	f.chain.Apply(&api.Operation{Kind: &api.Operation_MoveVolume{MoveVolume: &api.MoveVolume{Volume: "data", Instance: 1, Worker: "north-1"}}})
+	moved := f.getAssignment(0).Moves[0].Copies[0].Marker
+	f.runReports(0, 1)
+	f.runReports(0, 1)
+
+	pastID, imminentID, distantID := moved.CopyId+1, uint64(f.chain.State.TimeMs()+500)<<20, uint64(f.chain.State.TimeMs()+3_600_000)<<20
+	f.sendUpdates(2, lo.Map([]uint64{moved.CopyId, pastID, imminentID, distantID}, func(id uint64, _ int) *statepb.VolumeUpdate {
+		return &statepb.VolumeUpdate{RestoreId: restoreID, CopyId: id, Marker: &statepb.CopyMarker{CopyId: id, Version: 1, Volumes: moved.Volumes}}
+	})...)
+	reportCopyIDs := func() []uint64 {
+		return lo.Map(f.runReports(0, 1).VolumeUpdates, func(update *statepb.VolumeUpdate, _ int) uint64 { return update.CopyId })
+	}
+	require.Equal(t, []uint64{pastID, distantID}, reportCopyIDs())
+	require.Equal(t, []uint64{imminentID}, reportCopyIDs(), "no move can get that ID any more")
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/state/store"
 	"github.com/quorate/quorate/internal/verify/knownissue"
 	"github.com/quorate/quorate/internal/wire/statepb"
@@ -91,20 +92,52 @@ func TestInventoryLimitAppliesToAllStoresOfAWorker(t *testing.T) {
 	require.Equal(t, s.fleet.store.Workers.Get(2).InventoryUsage.ByteCount, lo.Must(reloadFleet(s.fleet)).store.Workers.Get(2).InventoryUsage.ByteCount)
 }
 
-func TestSnapshotOfLevel5LoadsAfterAMarkerHasTakenTheCopyIDOfAMove(t *testing.T) {
+// newOverwrittenCopySimulation commits a move at feature level 5, after the faulty worker has reported a marker with its copy ID.
+func newOverwrittenCopySimulation(t *testing.T) *restoreSimulation {
 	s := newOnceRestoredSimulation(level5Reporter{t})
 	s.deployAndSettle(constrainToWorker("worker-0", makeMountingSpec("other", 1, `source: "logs"`)))
 	s.checked = false
-	copyID := s.beginMove().Order.Copies[0].Marker.CopyId
-	s.reportFalseMarkers("other", makeFalseMarker(copyID, s.fleet.store.Catalog.FindVolume("logs").Definition, 1))
+	moved := s.beginMove().Order.Copies[0]
+	definition := s.fleet.store.Catalog.FindVolume("logs").Definition
+	marker := makeFalseMarker(moved.Marker.CopyId, definition, 1)
+	marker.Version = 0x9e3779b9
+	// The second marker has the ID of an existing copy, so it creates no record.
+	s.reportFalseMarkers("other", marker, makeFalseMarker(moved.SourceCopyId, definition, 1))
 	s.reportMove(0, &statepb.MoveUpdate{IsConverged: true})
 	s.runUntil(1000, func() bool { return s.getMove().Order.Phase == api.MovePhase_MOVE_PHASE_FINISHING })
 	s.reportMove(1, &statepb.MoveUpdate{IsComplete: true})
-	checkRoot := func() error {
-		return lo.Validate(lo.Must(reloadFleet(s.fleet)).store.Trees.AssignmentsRoot() == s.fleet.store.Trees.AssignmentsRoot(), "the snapshot has another assignments root")
+	require.NotEqual(t, s.fleet.store.Trees.AssignmentsRoot(), lo.Must(reloadFleet(s.fleet)).store.Trees.AssignmentsRoot(), "the root of level 5, which is released")
+	return s
+}
+
+func (s *restoreSimulation) matchSnapshot() *store.Store {
+	return lo.Must(reloadFleet(s.fleet)).store.MatchOverwrittenCopies(s.fleet.store.Trees.AssignmentsRoot())
+}
+
+func TestSnapshotOfLevel5LoadsAfterAMarkerHasTakenTheCopyIDOfAMove(t *testing.T) {
+	s := newOverwrittenCopySimulation(t)
+	matched := s.matchSnapshot()
+	require.NotNil(t, matched)
+	s.requireEqualFleets(New(matched))
+	for vs := range s.fleet.store.Catalog.ListStores() {
+		require.Equal(t, vs.CopyCount, matched.Catalog.GetStore(vs.Id).CopyCount, vs.WorkerName)
 	}
-	violation := checkRoot()
+	require.Nil(t, matched.MatchOverwrittenCopies(certificate.Hash{1}), "an uncertified root")
+}
+
+func TestRaiseToLevel6DiscardsACopyThatAMoveHasOverwritten(t *testing.T) {
+	s := newOverwrittenCopySimulation(t)
+	s.runBlock(func(o *Orchestrator) { o.RaiseFeatureLevel(6) })
+	s.requireReloadable()
+}
+
+func TestSnapshotOfLevel5LoadsAfterTheInventoryWithTheCopyIDOfAMoveHasEnded(t *testing.T) {
+	s := newOverwrittenCopySimulation(t)
+	index := s.getWorkerIndex(faultyWorkerName)
+	assignment, _, _ := newReader(s.fleet).GetAssignment(index)
+	s.applyVolumeUpdates(&statepb.VolumeUpdate{WorkerIndex: index, StoreKeyPrefix: binary.BigEndian.Uint64(makeStoreKey("other")), RestoreId: assignment.RestoreId})
+	violation := lo.Validate(s.matchSnapshot() != nil, "the snapshot has another assignments root")
 	s.removeNamedWorker(faultyWorkerName, true)
-	require.NoError(t, checkRoot(), "after the workaround")
+	require.Equal(t, s.fleet.store.Trees.AssignmentsRoot(), lo.Must(reloadFleet(s.fleet)).store.Trees.AssignmentsRoot(), "after the workaround")
 	knownissue.ExpectFailure(t, "HALT-112", violation)
 }

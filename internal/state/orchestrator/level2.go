@@ -15,6 +15,9 @@ func (o *Orchestrator) RaiseFeatureLevel(level uint32) {
 	defer o.connectControllers()
 	defer o.store.MigrateLevel4Reservations()
 	defer o.store.MigrateLevel5Runs()
+	if level >= 6 && o.store.FeatureLevel == 5 {
+		defer o.store.DiscardOverwrittenCopies()
+	}
 	if level >= 5 && o.store.IsBelowLevel5() {
 		// The migration to level 5 starts from the records of level 4.
 		o.RaiseFeatureLevel(4)

@@ -26,5 +26,5 @@ func (q *Reader) RequiresStoreAgent(index uint32) bool {
 	return w != nil && w.StoreStatus != nil && w.Spec.GetArchitecture() != ""
 }
 
-// IsCopyIDReserved is store.Store.IsCopyIDReserved.
-func (q *Reader) IsCopyIDReserved(id uint64) bool { return q.store.IsCopyIDReserved(id) }
+// MayMoveUseCopyID is store.Store.MayMoveUseCopyID.
+func (q *Reader) MayMoveUseCopyID(id uint64) bool { return q.store.MayMoveUseCopyID(id) }

@@ -60,12 +60,24 @@ func (st *Store) editCopy(id uint64) *VolumeCopy {
 	return c
 }
 
+const (
+	// copySequenceBits is the number of bits of a copy's ID that follow the cluster time.
+	copySequenceBits = 20
+	// maxMarkerDelayMs is far above the time from a manager's report of a marker to its application.
+	maxMarkerDelayMs = 60_000
+)
+
+// MayMoveUseCopyID reports whether a move has reserved id, or can do so within maxMarkerDelayMs.
+func (st *Store) MayMoveUseCopyID(id uint64) bool {
+	timeMs := int64(id >> copySequenceBits)
+	return st.IsCopyIDReserved(id) || id > st.Catalog.copySequence && timeMs >= st.TimeMs && timeMs <= st.TimeMs+maxMarkerDelayMs
+}
+
 // AllocateCopyID returns an ID that no copy has had. It starts with the cluster time, so that a restored cluster does not
 // repeat the IDs that the old one has used since the backup.
 func (st *Store) AllocateCopyID() uint64 {
-	const sequenceBits = 20
 	c := &st.Catalog
-	for c.copySequence = max(c.copySequence+1, uint64(st.TimeMs)<<sequenceBits); c.copies.Has(c.copySequence); {
+	for c.copySequence = max(c.copySequence+1, uint64(st.TimeMs)<<copySequenceBits); c.copies.Has(c.copySequence); {
 		c.copySequence++
 	}
 	return c.copySequence
