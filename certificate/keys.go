@@ -32,6 +32,7 @@ const (
 	DomainLogReply   Domain = "quorate/log-reply/v1"
 	DomainResult     Domain = "quorate/result/v1"
 	DomainManifest   Domain = "quorate/manifest/v1"
+	DomainTimestamp  Domain = "quorate/timestamp/v1"
 )
 
 // Scope is what every signature covers besides the message.

@@ -246,6 +246,10 @@ func (m *Manager) receiveGossip(from int, encoded []byte) (cost time.Duration, _
 	announcementCount := len(gossip.HeldCommands) + len(gossip.MissingCommands) + len(gossip.AwaitedCommands)
 	cost = link.EstimateDecodeTime(len(encoded), fieldCount) + time.Duration(announcementCount)*announcementTime
 	err = m.receiveAnnouncements(from, gossip)
+	if err == nil && gossip.Timestamp != nil {
+		cost += commandTime
+		err = m.receiveTimestamp(from, gossip.Timestamp)
+	}
 	if err == nil && gossip.AwaitedCommands != nil {
 		err = m.receiveAwaitedCommands(from, gossip.AwaitedCommands)
 	}

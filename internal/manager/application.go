@@ -109,8 +109,8 @@ func (a application) ForwardWork(parent *blockState, view uint64, now time.Time)
 	}
 	a.screenAsFollower(parent, now)
 	commands, oldest := a.pool.ForwardToLeader(parent.state, view, now, parent.state.IsByteBudgetLow)
-	if len(commands) > 0 {
-		message := &statepb.Gossip{}
+	if signed := a.signPendingCommands(parent.state, view); len(commands) > 0 || signed != nil {
+		message := &statepb.Gossip{Timestamp: signed}
 		message.Commands, message.AwaitedCommands = a.pool.OmitLeaderCopies(view, commands)
 		gossip = api.Encode(message)
 	}

@@ -34,6 +34,7 @@ import (
 	"github.com/quorate/quorate/internal/manager/query"
 	"github.com/quorate/quorate/internal/manager/report"
 	"github.com/quorate/quorate/internal/manager/statestore"
+	"github.com/quorate/quorate/internal/manager/timestamp"
 	"github.com/quorate/quorate/internal/manager/witness"
 	"github.com/quorate/quorate/internal/replica"
 	"github.com/quorate/quorate/internal/state"
@@ -104,6 +105,7 @@ type Manager struct {
 	reportPiggyback      *report.Piggyback
 	statusUpdateDeferral report.Deferral
 	screening            screeningSchedule
+	getTimestampSigner   func() timestamp.Signer
 
 	// The outputs of blocks.
 	commits commitQueue
@@ -167,6 +169,7 @@ func New(config Config) (*Manager, error) {
 		m.config.Now = (&slewedClock{getWallTime: config.GetWallTime, getClusterTimeMs: m.getClusterTimeMs, logger: config.Logger}).getTime
 	}
 	m.screening.log.Interval = panicLogInterval
+	m.getTimestampSigner = m.getVotingSigner
 	m.pool.SetClock(m.config.Now)
 	m.pool.SetForwardingBudget(m.resources.admitCopy)
 	m.metrics = newMetrics(m)

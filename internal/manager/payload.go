@@ -10,6 +10,7 @@ import (
 	"github.com/quorate/quorate/internal/async/panics"
 	"github.com/quorate/quorate/internal/consensus"
 	"github.com/quorate/quorate/internal/manager/report"
+	"github.com/quorate/quorate/internal/manager/timestamp"
 	"github.com/quorate/quorate/internal/manager/witness"
 	"github.com/quorate/quorate/internal/state"
 	"github.com/quorate/quorate/internal/wire/statepb"
@@ -22,6 +23,7 @@ func (a application) BuildPayload(head *blockState) []byte {
 	if a.screening.isActive() {
 		payload = a.screenPayload(head.state, payload)
 	}
+	a.addTimestamps(head.state, payload)
 	if len(payload.Commands) > 0 {
 		a.reportPiggyback.RecordCommandBlock()
 	}
@@ -130,7 +132,7 @@ func (m *Manager) validatePayload(parent *state.State, managers *certificate.Man
 			return state.Block{}, nil, fmt.Errorf("the commands of the payload have more than %d fields", validity.MaxPayloadFields)
 		}
 	}
-	if padding := len(encoded) - measureTrimmedPayload(payload.Reports, block.Commands); padding != 0 {
+	if padding := len(encoded) - measureTrimmedPayload(payload, block.Commands); padding != 0 {
 		return state.Block{}, nil, fmt.Errorf("payload has %d bytes that no signature covers", padding)
 	}
 	isReplaying := m.replica != nil && m.replica.IsReplaying()
@@ -138,20 +140,24 @@ func (m *Manager) validatePayload(parent *state.State, managers *certificate.Man
 		m.level2Replay.selectCharges(parent, block.Commands)
 	}
 	saturatedSigners, err := checkCommandSequences(parent, block.Commands)
-	if err := cmp.Or(err, checkByteBudgets(parent, block.Commands)); err != nil {
+	if err := cmp.Or(err, checkByteBudgets(parent, block.Commands), timestamp.CheckCoverage(parent, block.Commands, payload.Timestamps)); err != nil {
 		return state.Block{}, nil, err
 	}
 	if isReplaying {
 		// An honest manager has verified these signatures before it signed the block's certificate.
 		return block, saturatedSigners, nil
 	}
-	return block, saturatedSigners, m.verifyCommands(unverified)
+	return block, saturatedSigners, cmp.Or(m.verifyCommands(unverified), verifyTimestamps(managers, payload.Timestamps))
 }
 
-// measureTrimmedPayload returns the size of the payload that an honest leader builds from reports and commands.
-func measureTrimmedPayload(reports []*statepb.SignedReport, commands []*state.Command) int {
+// measureTrimmedPayload returns the size of the payload that an honest leader builds from the parts of payload and its
+// decoded commands.
+func measureTrimmedPayload(payload *statepb.Payload, commands []*state.Command) int {
 	trimmed := &statepb.Payload{Commands: make([]*api.SignedCommand, len(commands))}
-	for _, signed := range reports {
+	for _, signed := range payload.Timestamps {
+		trimmed.Timestamps = append(trimmed.Timestamps, timestamp.Trim(signed))
+	}
+	for _, signed := range payload.Reports {
 		trimmed.Reports = append(trimmed.Reports, report.Trim(signed))
 	}
 	for index, command := range commands {

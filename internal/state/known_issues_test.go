@@ -12,17 +12,6 @@ import (
 	"github.com/quorate/quorate/internal/wire/statepb"
 )
 
-// The block has no report, as that of a faulty leader may.
-func TestFirstBlockAfterAnOutageRefusesAnExpiredKey(t *testing.T) {
-	c, temporary := newCluster(t), buildAddOperator("temporary", roleDeployer, "")
-	temporary.GetAddOperator().ExpiresAtMs = c.clockMs + 10_000
-	c.applyOperations(temporary, buildDeploy("web", 1))
-	c.clockMs += 20_000
-	results := c.executeBlock(nil, c.openSession("temporary").buildCommand(buildRemoveService("web"))).Results
-	isApplied := len(results) == 1 && results[0].Code == codeApplied
-	knownissue.ExpectFailure(t, "SEC-63", lo.Validate(!isApplied, "a key has removed a service 10 s after its expiry"))
-}
-
 func TestQuotaCountsTheStoppingTasksOfTheSameCommand(t *testing.T) {
 	c := newClusterAtQuota(t, nil)
 	c.executeBlock(nil, c.openSession("shop").buildCommand(buildScale("shop-web", 0), buildEditedDeploy("shop-next", 4, setCPUMillis(100))))
@@ -62,16 +51,6 @@ func TestRenameAfterARemovalCannotSilentlyDropAGeneratedVolume(t *testing.T) {
 	c.applyOperations(buildRemoveService("db"))
 	result := c.executeIf("root", nil, buildMountingDeploy("postgres", 1))
 	knownissue.ExpectFailure(t, "LOSS-113", lo.Validate(result.Code != codeApplied, "the successor of db starts without its volume"))
-}
-
-func TestTombstoneOfTheFirstBlockAfterAnOutageLasts24Hours(t *testing.T) {
-	c := newCluster(t)
-	c.applyOperations(buildDeploy("web", 0))
-	c.clockMs += hourMs / 2
-	c.applyOperations(buildRemoveService("web"))
-	c.jumpTime(24*hourMs - hourMs/4)
-	names := c.listTombstoneNames("root", removedServices)
-	knownissue.ExpectFailure(t, "TOOL-41", lo.Validate(len(names) == 1, "the tombstone is gone 23 h 45 min after the removal"))
 }
 
 func TestCopiesOfOneCommandStayWithinTheQuota(t *testing.T) {

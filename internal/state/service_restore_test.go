@@ -219,26 +219,26 @@ func TestTombstonesOfAStackNameItsLostMembers(t *testing.T) {
 		c.applyOperations(joinStack("shop", buildDeploy(name, 0)))
 	}
 	c.applyOperations(joinStack("shop", c.buildPutSecret("key", "value")), buildRemoveService("pruned"))
-	c.jumpTime(hourMs)
+	c.ageTombstones(hourMs)
 	continued := buildRemoveService("d")
 	continued.GetRemoveService().ContinuesStackRemoval = true
 	c.applyOperations(buildRemoveService("a"), buildRemoveService("b"), buildRemoveService("c"))
 	c.applyOperations(continued)
 	require.Equal(t, c.getTombstone(removedServices, "a").RemovalNumber, c.getTombstone(removedServices, "d").RemovalNumber)
-	c.jumpTime(hourMs)
+	c.ageTombstones(hourMs)
 	c.applyOperations(buildRemoveSecret("key"), api.MakeServicePurge("c"))
-	c.jumpTime(22 * hourMs)
+	c.ageTombstones(22 * hourMs)
 	require.Empty(t, listLost(), "after a purge, and the expiry of an earlier removal")
 	c.applyOperations(buildDeploy("b", 0), buildRemoveService("b"))
 	require.Equal(t, []string{`service "b"`}, listLost())
-	c.jumpTime(hourMs)
+	c.ageTombstones(hourMs)
 	require.Equal(t, []string{`service "b"`, `service "a"`, `service "d"`}, listLost())
 
 	beforeNewRemoval := c.state
 	c.applyOperations(joinStack("shop", buildDeploy("e", 0)), buildRemoveService("e"))
 	require.Empty(t, listLost())
 	c.state = beforeNewRemoval
-	c.jumpTime(24 * hourMs)
+	c.ageTombstones(24 * hourMs)
 	require.Zero(t, c.state.tombstones.rows.Len()+c.state.tombstones.byStack.Len())
 }
 

@@ -5,14 +5,17 @@ import "github.com/quorate/quorate/internal/state/orchestrator"
 // GetStatusWaitHeight returns the height of the block that began the current status wait, or 0 without one.
 func (s *State) GetStatusWaitHeight() uint64 { return s.getStore().Recovery.StatusWait.Height }
 
-// beginStatusWaitAfterOutage begins a status wait if the block on parent ends an outage of the managers. One manager can
-// stop neither cluster time nor the reports of a quorum, so it cannot begin a wait.
+// beginStatusWaitAfterOutage begins a status wait if the block on parent ends an outage of the managers, and corrects
+// the times of the last removals. One manager can stop neither cluster time nor the reports of a quorum, so it can cause neither.
 func (s *State) beginStatusWaitAfterOutage(parent *State) {
 	isJump := func(previousMs, nextMs int64) bool {
 		return previousMs > 0 && nextMs-previousMs >= orchestrator.MinManagerOutageMs
 	}
 	if isJump(parent.header.TimeMs, s.header.TimeMs) || isJump(parent.witnesses.getQuorumReportTime(), s.witnesses.getQuorumReportTime()) {
 		s.orchestrator.BeginStatusWait()
+	}
+	if isJump(parent.header.TimeMs, s.header.TimeMs) && !s.IsBelowLevel6() {
+		s.tombstones.postponeRecentRemovals(parent.header.TimeMs, s.header.TimeMs)
 	}
 }
 

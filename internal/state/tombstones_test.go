@@ -154,10 +154,10 @@ func TestRestoreNeedsCurrentRightsQuotasAndGrants(t *testing.T) {
 func TestTombstoneExpiresAfter24Hours(t *testing.T) {
 	c := newCluster(t)
 	c.applyOperations(buildDeploy("b", 0), buildRemoveService("b"), c.buildPutSecret("b", "value"), buildRemoveSecret("b"))
-	c.jumpTime(23 * hourMs)
+	c.ageTombstones(23 * hourMs)
 	c.applyOperations(buildDeploy("a", 0), buildRemoveService("a"))
 	require.Equal(t, []string{"a", "b"}, c.listTombstoneNames("root", removedServices))
-	c.jumpTime(hourMs)
+	c.ageTombstones(hourMs)
 	require.Equal(t, []string{"a"}, c.listTombstoneNames("root", removedServices))
 	require.Zero(t, c.state.tombstones.payloads.Len())
 }

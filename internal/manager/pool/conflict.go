@@ -36,7 +36,8 @@ func (p *Pool) resolveConflict(forwarded *state.Command, now time.Time) (hasConf
 // results can be blocked by the limit on stored results, and a larger one by the byte budget.
 func (p *Pool) compareConflictingCommands(left, right *state.Command) int {
 	countObstacles := func(command *state.Command) int {
-		return lo.Count([]bool{p.committed.Classify(command) != state.Executable, p.needsUpload(command)}, true)
+		lacksTimestamp := p.findPeerTimestamp(command.ID).isMissing(p.committed, command)
+		return lo.Count([]bool{p.committed.Classify(command) != state.Executable, p.needsUpload(command), lacksTimestamp}, true)
 	}
 	return cmp.Or(
 		cmp.Compare(countObstacles(left), countObstacles(right)),

@@ -32,7 +32,8 @@ func (p *Pool) HasRunnable(parent *state.State, bulkBudget int) bool {
 	defer p.mutex.Unlock()
 	for _, signer := range p.backlogs {
 		for key, pending := range signer.sessions {
-			if head := p.findProposableHead(parent, key, pending); head != nil && p.mayPropose(head, bulkBudget) {
+			if head := p.findProposableHead(parent, key, pending); head != nil && p.mayPropose(head, bulkBudget) &&
+				!head.peerTimestamp.isMissing(parent, head.command) {
 				return true
 			}
 		}
@@ -52,6 +53,7 @@ func (p *Pool) ForwardToLeader(
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	var unsent []*entry
+	p.timestamps.forwarded = nil
 	epoch := parent.Managers().Epoch
 	recordTime := func(sentAt time.Time) {
 		if oldest.IsZero() || sentAt.Before(oldest) {
@@ -60,6 +62,10 @@ func (p *Pool) ForwardToLeader(
 	}
 	for key, pending := range p.sampleSessions {
 		next := p.findHead(parent, key, pending)
+		if next != nil && next.stampedView != (epochView{epoch, view}) && parent.GetTimestampDeadline(next.command) != 0 {
+			// The command may have been sent before it needed a timestamp.
+			next.leaderCopy = leaderCopy{}
+		}
 		if next != nil && next.leaderCopy.isOfView(epoch, view) {
 			if isThrottled(key.Signer) {
 				pending.timedFrom = lo.Latest(pending.timedFrom, now)
@@ -93,6 +99,7 @@ func (p *Pool) ForwardToLeader(
 		}
 		selected.leaderCopy, commands = leaderCopy{epoch: epoch, view: view, sentAt: sentAt}, append(commands, command.Signed)
 		pending.unsentSequence = command.Body.Sequence + 1
+		p.timestamps.forwarded = append(p.timestamps.forwarded, selected)
 		recordTime(sentAt)
 	}
 	return commands, oldest

@@ -1,6 +1,7 @@
 package pool
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -30,16 +31,19 @@ type largeCommand struct {
 	needsCopy [certificate.ManagerCount]bool
 }
 
-// announcements holds the last maxAnnouncements to 2*maxAnnouncements command IDs that one peer has announced.
-type announcements struct{ current, previous map[certificate.Hash]bool }
+// recentIDs holds a value for the last maxAnnouncements to 2*maxAnnouncements command IDs that one peer has named.
+type recentIDs[Value comparable] struct{ current, previous map[certificate.Hash]Value }
 
-func (a *announcements) contains(id certificate.Hash) bool { return a.current[id] || a.previous[id] }
+// getValue returns the zero value for an unknown id.
+func (r *recentIDs[Value]) getValue(id certificate.Hash) Value {
+	return cmp.Or(r.current[id], r.previous[id])
+}
 
-func (a *announcements) add(id certificate.Hash) {
-	if a.current == nil || len(a.current) >= maxAnnouncements {
-		a.current, a.previous = map[certificate.Hash]bool{}, a.current
+func (r *recentIDs[Value]) setValue(id certificate.Hash, value Value) {
+	if r.current == nil || len(r.current) >= maxAnnouncements {
+		r.current, r.previous = map[certificate.Hash]Value{}, r.current
 	}
-	a.current[id] = true
+	r.current[id] = value
 }
 
 // IsLarge reports whether command is announced to the peers, and omitted from blocks in transit.
@@ -100,7 +104,7 @@ func (p *Pool) isDueAtLeader(pending *entry, view uint64, now time.Time) bool {
 		return true
 	}
 	followerCount := p.countHolders(pending.command.ID)
-	if p.announced[peerpb.GetLeader(view)].contains(pending.command.ID) {
+	if p.announced[peerpb.GetLeader(view)].getValue(pending.command.ID) {
 		followerCount--
 	}
 	return followerCount >= certificate.Quorum && now.Sub(pending.large.expectedAt) >= forwardDelay
@@ -143,7 +147,7 @@ func (p *Pool) MarkAwaited(peer int, commands []*state.Command) (isAnyLarge bool
 func (p *Pool) countHolders(id certificate.Hash) int {
 	holderCount := 1
 	for peer := range p.announced {
-		if p.announced[peer].contains(id) {
+		if p.announced[peer].getValue(id) {
 			holderCount++
 		}
 	}
@@ -155,7 +159,7 @@ func (p *Pool) RecordAnnouncements(peer int, held, missing []certificate.Hash) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	for _, id := range held {
-		p.announced[peer].add(id)
+		p.announced[peer].setValue(id, true)
 	}
 	for _, id := range missing {
 		delete(p.announced[peer].current, id)
@@ -188,7 +192,7 @@ func (p *Pool) ListLargeToForward(now time.Time) (commands [certificate.ManagerC
 		pending.large.forwardAt = now.Add(largeForwardInterval)
 		byteCount += len(pending.command.Signed.Command)
 		for peer := range commands {
-			if !p.announced[peer].contains(id) {
+			if !p.announced[peer].getValue(id) {
 				commands[peer] = append(commands[peer], pending.command.Signed)
 			}
 		}

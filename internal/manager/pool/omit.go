@@ -53,7 +53,7 @@ func readBytesField(encoded []byte) (value []byte, end int) {
 func (p *Pool) isPendingAndAnnounced(peer int, id certificate.Hash) bool {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	return p.largeEntries[id] != nil && p.announced[peer].contains(id)
+	return p.largeEntries[id] != nil && p.announced[peer].getValue(id)
 }
 
 // RestoreCommands undoes the OmitCommands of peer. If the pool lacks commands, it returns their IDs and no payload.

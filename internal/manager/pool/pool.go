@@ -38,6 +38,9 @@ type entry struct {
 	quarantinedUntil time.Time
 	// large is nil unless IsLarge holds for the command.
 	large *largeCommand
+	// peerTimestamp is the earliest one of another manager. stampedView is the last view whose leader was sent this manager's.
+	peerTimestamp peerTimestamp
+	stampedView   epochView
 }
 
 func (e *entry) subscribe(subscriber Subscriber) {
@@ -95,7 +98,8 @@ type Pool struct {
 	displaced displacementTimes
 
 	largeEntries map[certificate.Hash]*entry
-	announced    [certificate.ManagerCount]announcements
+	announced    [certificate.ManagerCount]recentIDs[bool]
+	timestamps   timestampState
 }
 
 // New returns an empty pool, which drops all commands until the first call of Install.
@@ -108,6 +112,7 @@ func New() *Pool {
 
 		admitCopy:    func(*state.Command, time.Time) bool { return true },
 		largeEntries: map[certificate.Hash]*entry{},
+		timestamps:   timestampState{expiring: map[certificate.Hash]*entry{}},
 	}
 }
 
@@ -216,6 +221,7 @@ func (p *Pool) insert(command *state.Command, subscriber Subscriber, now time.Ti
 	signer.byteCount += size
 	p.byteCount += size
 	p.markIfLarge(inserted, signer, now)
+	p.trackTimestamps(inserted)
 	return true
 }
 
@@ -250,6 +256,8 @@ func (p *Pool) remove(command *state.Command, now time.Time) *entry {
 	size := estimateMemory(removed.command)
 	delete(pending.entries, command.Body.Sequence)
 	delete(p.entries, removed.command.ID)
+	delete(p.timestamps.expiring, removed.command.ID)
+	delete(p.timestamps.unsent, removed.command.ID)
 	signer.commandCount--
 	signer.byteCount -= size
 	p.byteCount -= size

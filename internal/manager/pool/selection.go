@@ -61,7 +61,7 @@ func (p *Pool) listRunnable(parent *state.State, signer *backlog, bulkBudget int
 			charged := parent.GetChargedBytes(next.command)
 			isOverBudget := charged > 0 && chargedBytes >= parent.GetByteBudget(next.command.Signer)
 			if isOverBudget || !p.mayPropose(next, bulkBudget) || !next.isContested && p.isOverdue(parent, next.command) ||
-				p.usesExpiredRight(parent, next.command) {
+				p.usesExpiredRight(parent, next.command) || next.peerTimestamp.isMissing(parent, next.command) {
 				break
 			}
 			runnable, chargedBytes = append(runnable, signer.newCandidate(next)), chargedBytes+charged

@@ -1,7 +1,31 @@
 package main
 
-// outageBugs remove the rules of offline restarts and of a region's return.
+// outageBugs remove the rules of expiries, of offline restarts and of a region's return.
 var outageBugs = []plantedBug{
+	{
+		name: "the leader's timestamp suffices for a command of an expiring key", file: "internal/manager/timestamp/timestamp.go",
+		original:    "bits.OnesCount(covered.signerMask) < certificate.Witnesses",
+		replacement: "bits.OnesCount(covered.signerMask) < 1",
+		test:        "internal/manager TestCommandOfAnExpiringKeyNeedsTimelyTimestampsOfTwoManagers",
+	},
+	{
+		name: "a timestamp after the expiry counts", file: "internal/manager/timestamp/timestamp.go",
+		original:    " && signed.ClockMs < covered.deadlineAtMs",
+		replacement: "",
+		test:        "internal/manager TestCommandOfAnExpiringKeyNeedsTimelyTimestampsOfTwoManagers",
+	},
+	{
+		name: "a block's timestamps are not verified", file: "internal/manager/payload.go",
+		original:    "verifyTimestamps(managers, payload.Timestamps)",
+		replacement: "nil",
+		test:        "internal/manager TestCommandOfAnExpiringKeyNeedsTimelyTimestampsOfTwoManagers",
+	},
+	{
+		name: "a removal keeps its timestamp from before an outage", file: "internal/state/tombstone_outage.go",
+		original:    "t.rows.Set(key, postponed)",
+		replacement: "",
+		test:        "internal/state TestTombstoneOfTheFirstBlockAfterAnOutageLasts24Hours",
+	},
 	{
 		name: "an offline restart happens under a lease", file: "internal/worker/guard/offline_restart.go",
 		original:    "case g.CheckLease(now) == nil:",

@@ -24,9 +24,11 @@ const (
 
 // Payload is the content of a block. Reports execute first.
 type Payload struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Reports       []*SignedReport        `protobuf:"bytes,1,rep,name=reports,proto3" json:"reports,omitempty"`
-	Commands      []*api.SignedCommand   `protobuf:"bytes,2,rep,name=commands,proto3" json:"commands,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Reports  []*SignedReport        `protobuf:"bytes,1,rep,name=reports,proto3" json:"reports,omitempty"`
+	Commands []*api.SignedCommand   `protobuf:"bytes,2,rep,name=commands,proto3" json:"commands,omitempty"`
+	// Those of two managers for each command that relies on a right with an expiry. Since feature level 6.
+	Timestamps    []*CommandTimestamp `protobuf:"bytes,3,rep,name=timestamps,proto3" json:"timestamps,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -75,6 +77,83 @@ func (x *Payload) GetCommands() []*api.SignedCommand {
 	return nil
 }
 
+func (x *Payload) GetTimestamps() []*CommandTimestamp {
+	if x != nil {
+		return x.Timestamps
+	}
+	return nil
+}
+
+// CommandTimestamp is a manager's statement that it held some commands when its clock showed clock_ms.
+type CommandTimestamp struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Signer  uint32                 `protobuf:"varint,1,opt,name=signer,proto3" json:"signer,omitempty"`
+	ClockMs int64                  `protobuf:"varint,2,opt,name=clock_ms,json=clockMs,proto3" json:"clock_ms,omitempty"`
+	// The IDs of the commands, concatenated.
+	CommandIds    []byte `protobuf:"bytes,3,opt,name=command_ids,json=commandIds,proto3" json:"command_ids,omitempty"`
+	Signature     []byte `protobuf:"bytes,4,opt,name=signature,proto3" json:"signature,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CommandTimestamp) Reset() {
+	*x = CommandTimestamp{}
+	mi := &file_internal_wire_statepb_block_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CommandTimestamp) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CommandTimestamp) ProtoMessage() {}
+
+func (x *CommandTimestamp) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_statepb_block_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CommandTimestamp.ProtoReflect.Descriptor instead.
+func (*CommandTimestamp) Descriptor() ([]byte, []int) {
+	return file_internal_wire_statepb_block_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *CommandTimestamp) GetSigner() uint32 {
+	if x != nil {
+		return x.Signer
+	}
+	return 0
+}
+
+func (x *CommandTimestamp) GetClockMs() int64 {
+	if x != nil {
+		return x.ClockMs
+	}
+	return 0
+}
+
+func (x *CommandTimestamp) GetCommandIds() []byte {
+	if x != nil {
+		return x.CommandIds
+	}
+	return nil
+}
+
+func (x *CommandTimestamp) GetSignature() []byte {
+	if x != nil {
+		return x.Signature
+	}
+	return nil
+}
+
 // SignedReport is a report as it travels and is stored.
 type SignedReport struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -88,7 +167,7 @@ type SignedReport struct {
 
 func (x *SignedReport) Reset() {
 	*x = SignedReport{}
-	mi := &file_internal_wire_statepb_block_proto_msgTypes[1]
+	mi := &file_internal_wire_statepb_block_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -100,7 +179,7 @@ func (x *SignedReport) String() string {
 func (*SignedReport) ProtoMessage() {}
 
 func (x *SignedReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_statepb_block_proto_msgTypes[1]
+	mi := &file_internal_wire_statepb_block_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -113,7 +192,7 @@ func (x *SignedReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignedReport.ProtoReflect.Descriptor instead.
 func (*SignedReport) Descriptor() ([]byte, []int) {
-	return file_internal_wire_statepb_block_proto_rawDescGZIP(), []int{1}
+	return file_internal_wire_statepb_block_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *SignedReport) GetSigner() uint32 {
@@ -168,7 +247,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_internal_wire_statepb_block_proto_msgTypes[2]
+	mi := &file_internal_wire_statepb_block_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -180,7 +259,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_statepb_block_proto_msgTypes[2]
+	mi := &file_internal_wire_statepb_block_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -193,7 +272,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_internal_wire_statepb_block_proto_rawDescGZIP(), []int{2}
+	return file_internal_wire_statepb_block_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Report) GetSequence() uint64 {
@@ -308,7 +387,7 @@ type WorkerCondition struct {
 
 func (x *WorkerCondition) Reset() {
 	*x = WorkerCondition{}
-	mi := &file_internal_wire_statepb_block_proto_msgTypes[3]
+	mi := &file_internal_wire_statepb_block_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -320,7 +399,7 @@ func (x *WorkerCondition) String() string {
 func (*WorkerCondition) ProtoMessage() {}
 
 func (x *WorkerCondition) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_statepb_block_proto_msgTypes[3]
+	mi := &file_internal_wire_statepb_block_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -333,7 +412,7 @@ func (x *WorkerCondition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WorkerCondition.ProtoReflect.Descriptor instead.
 func (*WorkerCondition) Descriptor() ([]byte, []int) {
-	return file_internal_wire_statepb_block_proto_rawDescGZIP(), []int{3}
+	return file_internal_wire_statepb_block_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *WorkerCondition) GetWorkerKey() []byte {
@@ -450,7 +529,7 @@ type TaskStatusUpdate struct {
 
 func (x *TaskStatusUpdate) Reset() {
 	*x = TaskStatusUpdate{}
-	mi := &file_internal_wire_statepb_block_proto_msgTypes[4]
+	mi := &file_internal_wire_statepb_block_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -462,7 +541,7 @@ func (x *TaskStatusUpdate) String() string {
 func (*TaskStatusUpdate) ProtoMessage() {}
 
 func (x *TaskStatusUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_statepb_block_proto_msgTypes[4]
+	mi := &file_internal_wire_statepb_block_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -475,7 +554,7 @@ func (x *TaskStatusUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TaskStatusUpdate.ProtoReflect.Descriptor instead.
 func (*TaskStatusUpdate) Descriptor() ([]byte, []int) {
-	return file_internal_wire_statepb_block_proto_rawDescGZIP(), []int{4}
+	return file_internal_wire_statepb_block_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *TaskStatusUpdate) GetTaskId() uint64 {
@@ -553,13 +632,15 @@ type Gossip struct {
 	MissingCommands [][]byte `protobuf:"bytes,4,rep,name=missing_commands,json=missingCommands,proto3" json:"missing_commands,omitempty"`
 	// The IDs of large commands for which the sender times the receiver as the leader.
 	AwaitedCommands [][]byte `protobuf:"bytes,5,rep,name=awaited_commands,json=awaitedCommands,proto3" json:"awaited_commands,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The sender's timestamp for the receiver as the leader. Since feature level 6.
+	Timestamp     *CommandTimestamp `protobuf:"bytes,6,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Gossip) Reset() {
 	*x = Gossip{}
-	mi := &file_internal_wire_statepb_block_proto_msgTypes[5]
+	mi := &file_internal_wire_statepb_block_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -571,7 +652,7 @@ func (x *Gossip) String() string {
 func (*Gossip) ProtoMessage() {}
 
 func (x *Gossip) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_statepb_block_proto_msgTypes[5]
+	mi := &file_internal_wire_statepb_block_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -584,7 +665,7 @@ func (x *Gossip) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Gossip.ProtoReflect.Descriptor instead.
 func (*Gossip) Descriptor() ([]byte, []int) {
-	return file_internal_wire_statepb_block_proto_rawDescGZIP(), []int{5}
+	return file_internal_wire_statepb_block_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Gossip) GetReport() *SignedReport {
@@ -622,15 +703,31 @@ func (x *Gossip) GetAwaitedCommands() [][]byte {
 	return nil
 }
 
+func (x *Gossip) GetTimestamp() *CommandTimestamp {
+	if x != nil {
+		return x.Timestamp
+	}
+	return nil
+}
+
 var File_internal_wire_statepb_block_proto protoreflect.FileDescriptor
 
 const file_internal_wire_statepb_block_proto_rawDesc = "" +
 	"\n" +
 	"!internal/wire/statepb/block.proto\x12\n" +
-	"quorate.v1\x1a\x11api/command.proto\x1a\x11api/network.proto\x1a\x0eapi/spec.proto\x1a\x10api/volume.proto\x1a\"internal/wire/statepb/volume.proto\"t\n" +
+	"quorate.v1\x1a\x11api/command.proto\x1a\x11api/network.proto\x1a\x0eapi/spec.proto\x1a\x10api/volume.proto\x1a\"internal/wire/statepb/volume.proto\"\xb2\x01\n" +
 	"\aPayload\x122\n" +
 	"\areports\x18\x01 \x03(\v2\x18.quorate.v1.SignedReportR\areports\x125\n" +
-	"\bcommands\x18\x02 \x03(\v2\x19.quorate.v1.SignedCommandR\bcommands\"\\\n" +
+	"\bcommands\x18\x02 \x03(\v2\x19.quorate.v1.SignedCommandR\bcommands\x12<\n" +
+	"\n" +
+	"timestamps\x18\x03 \x03(\v2\x1c.quorate.v1.CommandTimestampR\n" +
+	"timestamps\"\x84\x01\n" +
+	"\x10CommandTimestamp\x12\x16\n" +
+	"\x06signer\x18\x01 \x01(\rR\x06signer\x12\x19\n" +
+	"\bclock_ms\x18\x02 \x01(\x03R\aclockMs\x12\x1f\n" +
+	"\vcommand_ids\x18\x03 \x01(\fR\n" +
+	"commandIds\x12\x1c\n" +
+	"\tsignature\x18\x04 \x01(\fR\tsignature\"\\\n" +
 	"\fSignedReport\x12\x16\n" +
 	"\x06signer\x18\x01 \x01(\rR\x06signer\x12\x16\n" +
 	"\x06report\x18\x02 \x01(\fR\x06report\x12\x1c\n" +
@@ -680,13 +777,14 @@ const file_internal_wire_statepb_block_proto_rawDesc = "" +
 	"\amessage\x18\x06 \x01(\tR\amessage\x12\x1a\n" +
 	"\bprepared\x18\a \x01(\bR\bprepared\x12\x18\n" +
 	"\afailing\x18\b \x01(\bR\afailing\x12\x1c\n" +
-	"\tcompleted\x18\t \x01(\bR\tcompleted\"\xec\x01\n" +
+	"\tcompleted\x18\t \x01(\bR\tcompleted\"\xa8\x02\n" +
 	"\x06Gossip\x120\n" +
 	"\x06report\x18\x01 \x01(\v2\x18.quorate.v1.SignedReportR\x06report\x125\n" +
 	"\bcommands\x18\x02 \x03(\v2\x19.quorate.v1.SignedCommandR\bcommands\x12#\n" +
 	"\rheld_commands\x18\x03 \x03(\fR\fheldCommands\x12)\n" +
 	"\x10missing_commands\x18\x04 \x03(\fR\x0fmissingCommands\x12)\n" +
-	"\x10awaited_commands\x18\x05 \x03(\fR\x0fawaitedCommandsB2Z0github.com/quorate/quorate/internal/wire/statepbb\x06proto3"
+	"\x10awaited_commands\x18\x05 \x03(\fR\x0fawaitedCommands\x12:\n" +
+	"\ttimestamp\x18\x06 \x01(\v2\x1c.quorate.v1.CommandTimestampR\ttimestampB2Z0github.com/quorate/quorate/internal/wire/statepbb\x06proto3"
 
 var (
 	file_internal_wire_statepb_block_proto_rawDescOnce sync.Once
@@ -700,38 +798,41 @@ func file_internal_wire_statepb_block_proto_rawDescGZIP() []byte {
 	return file_internal_wire_statepb_block_proto_rawDescData
 }
 
-var file_internal_wire_statepb_block_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_internal_wire_statepb_block_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_internal_wire_statepb_block_proto_goTypes = []any{
 	(*Payload)(nil),               // 0: quorate.v1.Payload
-	(*SignedReport)(nil),          // 1: quorate.v1.SignedReport
-	(*Report)(nil),                // 2: quorate.v1.Report
-	(*WorkerCondition)(nil),       // 3: quorate.v1.WorkerCondition
-	(*TaskStatusUpdate)(nil),      // 4: quorate.v1.TaskStatusUpdate
-	(*Gossip)(nil),                // 5: quorate.v1.Gossip
-	(*api.SignedCommand)(nil),     // 6: quorate.v1.SignedCommand
-	(*VolumeUpdate)(nil),          // 7: quorate.v1.VolumeUpdate
-	(api.Runtime)(0),              // 8: quorate.v1.Runtime
-	(*api.WorkerTunnel)(nil),      // 9: quorate.v1.WorkerTunnel
-	(*api.WorkerProblem)(nil),     // 10: quorate.v1.WorkerProblem
-	(*api.VolumeStoreStatus)(nil), // 11: quorate.v1.VolumeStoreStatus
+	(*CommandTimestamp)(nil),      // 1: quorate.v1.CommandTimestamp
+	(*SignedReport)(nil),          // 2: quorate.v1.SignedReport
+	(*Report)(nil),                // 3: quorate.v1.Report
+	(*WorkerCondition)(nil),       // 4: quorate.v1.WorkerCondition
+	(*TaskStatusUpdate)(nil),      // 5: quorate.v1.TaskStatusUpdate
+	(*Gossip)(nil),                // 6: quorate.v1.Gossip
+	(*api.SignedCommand)(nil),     // 7: quorate.v1.SignedCommand
+	(*VolumeUpdate)(nil),          // 8: quorate.v1.VolumeUpdate
+	(api.Runtime)(0),              // 9: quorate.v1.Runtime
+	(*api.WorkerTunnel)(nil),      // 10: quorate.v1.WorkerTunnel
+	(*api.WorkerProblem)(nil),     // 11: quorate.v1.WorkerProblem
+	(*api.VolumeStoreStatus)(nil), // 12: quorate.v1.VolumeStoreStatus
 }
 var file_internal_wire_statepb_block_proto_depIdxs = []int32{
-	1,  // 0: quorate.v1.Payload.reports:type_name -> quorate.v1.SignedReport
-	6,  // 1: quorate.v1.Payload.commands:type_name -> quorate.v1.SignedCommand
-	4,  // 2: quorate.v1.Report.status_updates:type_name -> quorate.v1.TaskStatusUpdate
-	3,  // 3: quorate.v1.Report.worker_conditions:type_name -> quorate.v1.WorkerCondition
-	7,  // 4: quorate.v1.Report.volume_updates:type_name -> quorate.v1.VolumeUpdate
-	8,  // 5: quorate.v1.WorkerCondition.runtime:type_name -> quorate.v1.Runtime
-	9,  // 6: quorate.v1.WorkerCondition.tunnel:type_name -> quorate.v1.WorkerTunnel
-	10, // 7: quorate.v1.WorkerCondition.problem:type_name -> quorate.v1.WorkerProblem
-	11, // 8: quorate.v1.WorkerCondition.volume_store:type_name -> quorate.v1.VolumeStoreStatus
-	1,  // 9: quorate.v1.Gossip.report:type_name -> quorate.v1.SignedReport
-	6,  // 10: quorate.v1.Gossip.commands:type_name -> quorate.v1.SignedCommand
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	2,  // 0: quorate.v1.Payload.reports:type_name -> quorate.v1.SignedReport
+	7,  // 1: quorate.v1.Payload.commands:type_name -> quorate.v1.SignedCommand
+	1,  // 2: quorate.v1.Payload.timestamps:type_name -> quorate.v1.CommandTimestamp
+	5,  // 3: quorate.v1.Report.status_updates:type_name -> quorate.v1.TaskStatusUpdate
+	4,  // 4: quorate.v1.Report.worker_conditions:type_name -> quorate.v1.WorkerCondition
+	8,  // 5: quorate.v1.Report.volume_updates:type_name -> quorate.v1.VolumeUpdate
+	9,  // 6: quorate.v1.WorkerCondition.runtime:type_name -> quorate.v1.Runtime
+	10, // 7: quorate.v1.WorkerCondition.tunnel:type_name -> quorate.v1.WorkerTunnel
+	11, // 8: quorate.v1.WorkerCondition.problem:type_name -> quorate.v1.WorkerProblem
+	12, // 9: quorate.v1.WorkerCondition.volume_store:type_name -> quorate.v1.VolumeStoreStatus
+	2,  // 10: quorate.v1.Gossip.report:type_name -> quorate.v1.SignedReport
+	7,  // 11: quorate.v1.Gossip.commands:type_name -> quorate.v1.SignedCommand
+	1,  // 12: quorate.v1.Gossip.timestamp:type_name -> quorate.v1.CommandTimestamp
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_statepb_block_proto_init() }
@@ -740,14 +841,14 @@ func file_internal_wire_statepb_block_proto_init() {
 		return
 	}
 	file_internal_wire_statepb_volume_proto_init()
-	file_internal_wire_statepb_block_proto_msgTypes[3].OneofWrappers = []any{}
+	file_internal_wire_statepb_block_proto_msgTypes[4].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_statepb_block_proto_rawDesc), len(file_internal_wire_statepb_block_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -16,6 +16,8 @@ const (
 	MaxPayloadFields = 2 * api.MaxMessageFields
 	// MaxSignerCommandsPerBlock bounds the execution time that one signer can add to another's block.
 	MaxSignerCommandsPerBlock = 256
+	// MaxTimestampCommands is the highest number of commands that one timestamp names.
+	MaxTimestampCommands = 64
 )
 
 // A report.
