@@ -210,7 +210,7 @@ func (a *Agent) Run(parent context.Context) error {
 	var ctx context.Context
 	ctx, a.endRun = context.WithCancelCause(parent)
 	defer a.endRun(nil)
-	a.store.ctx, a.execSessions = ctx, a.newExecSessions(ctx)
+	a.store.ctx, a.launcher.ctx, a.execSessions = ctx, ctx, a.newExecSessions(ctx)
 	defer a.closeStore()
 	defer a.mover.Close()
 	mark, err := a.openMark()

@@ -27,6 +27,8 @@ const slowStartTimeout = 5 * time.Second
 // launcher is the agent's state for the tasks on their way through the driver's Prepare and Start.
 type launcher struct {
 	traits driver.Traits
+	// ctx ends with Run.
+	ctx context.Context
 	// startingCount is the number of tasks that have entered phaseStarting within slowStartTimeout, and are still in it.
 	startingCount int
 }

@@ -41,8 +41,11 @@ type task struct {
 	// isUnconfirmed is set for an adopted task until an authorized assignment has it, unless it is among the ordered
 	// stops. After a restore or a new join, the managers do not know such a task.
 	isUnconfirmed bool
-	// stopAt is the end of the stop delay of an omitted task.
-	stopAt time.Time
+	// stopAt is the end of the stop delay of an omitted task, and awaitsSenders is set while holdStopSignal extends it.
+	stopAt        time.Time
+	awaitsSenders bool
+	// healthyAt is zero if the task was healthy at its adoption.
+	healthyAt time.Time
 	// encodedSpec is nil until a pass has found the spec, and restart unless the task has been eligible for offline restarts.
 	encodedSpec []byte
 	restart     *restartPlan
@@ -184,13 +187,15 @@ func (a *Agent) stopOmittedTasks(assignment *workerpb.Assignment) bool {
 			a.config.Logger.Warn("the assignment lacks an adopted task, so other writers of its volumes wait for its exit",
 				"task", id, "service", known.Service)
 		}
-		a.markOmitted(known)
+		if a.markOmitted(known) {
+			a.holdStopSignal(known)
+		}
 		a.endRestarts(known)
 		if known.phase == phasePreparing || known.phase == phaseStarting {
 			known.cancelPrepare()
 		}
 		if known.isRunning() && !known.restart.isLaunching() && !known.isStopping && !unpreparedSlots[known.getSlot()] &&
-			!time.Now().Before(known.stopAt) {
+			known.isStopDue(assignment) {
 			if !a.callDriver(assignment, func(d driver.Driver) { d.Stop(id) }) {
 				return false
 			}
@@ -207,20 +212,6 @@ func (a *Agent) stopOmittedTasks(assignment *workerpb.Assignment) bool {
 		}
 	}
 	return true
-}
-
-// markOmitted starts the stop delay of t, in which clients learn that it has left the endpoints. A task that has never
-// been healthy was no endpoint.
-func (a *Agent) markOmitted(t *task) {
-	if !t.isOmitted && t.StopDelay > 0 && t.Status.Healthy && !t.Status.Exited {
-		t.stopAt = time.Now().Add(t.StopDelay)
-		time.AfterFunc(t.StopDelay, func() {
-			a.mutex.Lock()
-			defer a.mutex.Unlock()
-			a.requestReconcile()
-		})
-	}
-	t.isOmitted = true
 }
 
 // getUnpreparedSlots returns the slots whose assigned container is not ready to start. Its predecessor keeps running

@@ -73,6 +73,9 @@ func (a *Agent) reportStatus(known *task, status driver.Status) {
 	if merged.Exited && !known.Status.Exited && merged.ExitCode != 0 && (!known.isStopping || known.isStoppedAsUnready) {
 		a.counters.failures++
 	}
+	if merged.Healthy && !known.Status.Healthy {
+		known.healthyAt = time.Now()
+	}
 	known.Status = merged
 	if len(a.status.statusUpdates) == 0 {
 		a.status.oldestAt = time.Now()

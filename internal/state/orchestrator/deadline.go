@@ -12,7 +12,7 @@ import (
 // deadlineRules says how much time the tasks of a service get beyond its progress deadline.
 type deadlineRules interface {
 	// getRolloutAllowanceMs returns the time for the waits that the rollout of s is in.
-	getRolloutAllowanceMs(s *store.Service) int64
+	getRolloutAllowanceMs(st *store.Store, s *store.Service) int64
 	// getStartAllowanceMs returns the time for a task to become healthy.
 	getStartAllowanceMs(task *api.TaskSpec) int64
 	// isRolloutProgress reports whether the exit of the stopping task t restarts the deadline of the rollout of s.
@@ -21,14 +21,14 @@ type deadlineRules interface {
 
 type currentDeadlineRules struct{}
 
-func (r currentDeadlineRules) getRolloutAllowanceMs(s *store.Service) (allowanceMs int64) {
+func (r currentDeadlineRules) getRolloutAllowanceMs(st *store.Store, s *store.Service) (allowanceMs int64) {
 	if s.Tasks.Stopping-s.Tasks.LostStopping+s.Tasks.Failing > 0 {
 		// A stopping task may be of a revision that no slot has any more.
 		for _, stored := range s.Config.Revisions {
-			allowanceMs = max(allowanceMs, spec.GetMaxStopMs(stored.GetSpec().GetTask()))
+			allowanceMs = max(allowanceMs, st.GetMaxStopMs(stored.GetSpec().GetTask()))
 		}
 		for _, retained := range s.Config.Retained {
-			allowanceMs = max(allowanceMs, spec.GetMaxStopMs(retained.Template.Spec))
+			allowanceMs = max(allowanceMs, st.GetMaxStopMs(retained.Template.Spec))
 		}
 	}
 	if s.Tasks.Starting > 0 {

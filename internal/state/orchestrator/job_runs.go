@@ -170,7 +170,7 @@ func (o *Orchestrator) requestRun(s *store.Service, run *api.JobRun, cause *api.
 	last := s.Job.GetStatus().GetLastRun()
 	run.Number, run.State = last.GetNumber()+1, api.JobRunState_JOB_RUN_STATE_WAITING
 	// A worker that confirms no exit gets the same time as in isOverdue, however many runs wait for it in turn.
-	deadlineClockMs := o.store.ClockMs + spec.GetProgressDeadlineMs(s.Config.Spec.GetUpdate()) + spec.GetMaxStopMs(s.GetNewSlotRevision(o.store).Template.Spec)
+	deadlineClockMs := o.store.ClockMs + spec.GetProgressDeadlineMs(s.Config.Spec.GetUpdate()) + o.store.GetMaxStopMs(s.GetNewSlotRevision(o.store).Template.Spec)
 	switch {
 	case last.GetState() == api.JobRunState_JOB_RUN_STATE_WAITING:
 		deadlineClockMs = s.Job.DeadlineClockMs

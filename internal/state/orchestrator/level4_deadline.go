@@ -15,7 +15,7 @@ func selectDeadlineRules(st *store.Store) deadlineRules {
 // level4DeadlineRules gives a rollout its bare progress deadline.
 type level4DeadlineRules struct{}
 
-func (level4DeadlineRules) getRolloutAllowanceMs(*store.Service) int64 { return 0 }
+func (level4DeadlineRules) getRolloutAllowanceMs(*store.Store, *store.Service) int64 { return 0 }
 
 func (level4DeadlineRules) getStartAllowanceMs(task *api.TaskSpec) int64 {
 	return int64(task.GetHealthCheck().GetStartPeriodMs())

@@ -3,7 +3,6 @@ package orchestrator
 import (
 	"slices"
 
-	"github.com/quorate/quorate/internal/state/spec"
 	"github.com/quorate/quorate/internal/state/store"
 )
 
@@ -163,7 +162,7 @@ func (c *taskController) fenceVolumes(t *store.Task) {
 		mayBecomeShared := mount.IsWritable && c.store.FindClaim(mount.GetID(t.Slot), t.Template.GetOwner(), t.Slot) != nil
 		if (mount.IsShared || mayBecomeShared) && !t.Held {
 			c.store.FenceVolume(t.Template, t.Slot, mount, c.store.GetWorkerOf(t.ID),
-				c.store.ClockMs+spec.GetMaxStopMs(t.Template.Spec)+removalMarginMs)
+				c.store.ClockMs+c.store.GetMaxStopMs(t.Template.Spec)+removalMarginMs)
 		}
 	}
 }

@@ -1,7 +1,6 @@
 package orchestrator
 
 import (
-	"github.com/quorate/quorate/internal/state/spec"
 	"github.com/quorate/quorate/internal/state/store"
 )
 
@@ -11,7 +10,7 @@ import (
 
 // fenceVolumesIndefinitely sets those fences for t.
 func (c *taskController) fenceVolumesIndefinitely(t *store.Task) {
-	w, fenceClockMs := c.store.GetWorkerOf(t.ID), store.IndefiniteFenceClockMs+spec.GetMaxStopMs(t.Template.Spec)
+	w, fenceClockMs := c.store.GetWorkerOf(t.ID), store.IndefiniteFenceClockMs+c.store.GetMaxStopMs(t.Template.Spec)
 	if !w.Down {
 		fenceClockMs += store.UpWorkerFenceFlag
 	}

@@ -212,7 +212,7 @@ func (c *taskController) delaySuccessor(t *store.Task, cause *api.Cause) {
 		return
 	}
 	c.stopTask(sl.TaskID, cause, reasonCanceled)
-	restart := &store.RestartState{DueClockMs: c.store.ClockMs + spec.GetMaxStopMs(t.Template.Spec) + removalMarginMs}
+	restart := &store.RestartState{DueClockMs: c.store.ClockMs + c.store.GetMaxStopMs(t.Template.Spec) + removalMarginMs}
 	c.store.WriteSlot(s, t.Slot,
 		&store.Slot{Phase: store.PhaseDelayed, Cause: store.DeferCause(cause), Restart: restart, Revision: sl.Revision})
 	c.store.Queues.Enqueue(s)

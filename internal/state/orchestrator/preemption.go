@@ -470,7 +470,7 @@ func (p *preemption) applyPlan(request *scheduler.PreemptionRequest, plan schedu
 			p.tasks.stopTaskImmediately(victim.Task, cause, api.EndReason_END_REASON_PREEMPTED)
 		}
 		claim.VictimIds, p.claimedTasks[victim.Task.ID] = append(claim.VictimIds, victim.Task.ID), true
-		claim.ExpiryClockMs = max(claim.ExpiryClockMs, p.store.ClockMs+scheduler.GetStopTimeoutMs(victim.Task))
+		claim.ExpiryClockMs = max(claim.ExpiryClockMs, p.store.ClockMs+scheduler.GetStopTimeoutMs(p.store, victim.Task))
 	}
 	p.reserveFreedResources(claim)
 	p.record.Claims = append(p.record.Claims, claim)

@@ -103,9 +103,9 @@ func (c currentWorkerRules) updateLostFlag(w *store.Worker, t *store.Task) *stor
 	t = c.store.FindTask(t.ID)
 	if lost := w.Down || c.store.IsBypassed(w) && t.IsStopping(); t.Lost != lost {
 		s, deadlines := c.store.EditServiceOf(t), selectDeadlineRules(c.store)
-		allowanceMs := deadlines.getRolloutAllowanceMs(s)
+		allowanceMs := deadlines.getRolloutAllowanceMs(c.store, s)
 		t = c.tasks.setLostFlag(t, lost)
-		if c.revisions.wakeRollout(s); s.Rollout.IsActive() && deadlines.getRolloutAllowanceMs(s) < allowanceMs {
+		if c.revisions.wakeRollout(s); s.Rollout.IsActive() && deadlines.getRolloutAllowanceMs(c.store, s) < allowanceMs {
 			// The progress deadline has become earlier.
 			c.store.Queues.Enqueue(s)
 		}

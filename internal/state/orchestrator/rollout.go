@@ -83,7 +83,7 @@ func (c currentRolloutRules) getRolloutWakeTime(s *store.Service) int64 {
 	case !r.IsActive() || r.AwaitsOperator():
 		return 0
 	case awaitsReadiness(c.store, s):
-		return r.ProgressClockMs + spec.GetProgressDeadlineMs(policy) + selectDeadlineRules(c.store).getRolloutAllowanceMs(s)
+		return r.ProgressClockMs + spec.GetProgressDeadlineMs(policy) + selectDeadlineRules(c.store).getRolloutAllowanceMs(c.store, s)
 	case r.Stage != store.StageMonitoring:
 		return r.ProgressClockMs + max(int64(policy.GetDelayMs()), r.FirstBatchMonitorMs)
 	case r.ReplacedTasks:

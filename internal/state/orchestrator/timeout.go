@@ -76,7 +76,7 @@ func (c *taskController) getTimeoutMs(t *store.Task) int64 {
 		// An image whose pull outlasts the timeout on every worker must start in the end.
 		timeoutMs <<= min(len(sl.Restart.FailedWorkers), maxTimeoutDoublings)
 	}
-	return timeoutMs + spec.GetMaxStopMs(t.Template.Spec) + selectDeadlineRules(c.store).getStartAllowanceMs(t.Template.Spec)
+	return timeoutMs + c.store.GetMaxStopMs(t.Template.Spec) + selectDeadlineRules(c.store).getStartAllowanceMs(t.Template.Spec)
 }
 
 // replaceOverdueTask gives the slot of the unready task t to another worker, if one has room.

@@ -223,7 +223,7 @@ func (o currentMoveRules) explainRunningJob(move *statepb.MoveRecord, waitClockM
 // getStopTimeoutMs returns the longest duration of the stopping phase of move.
 func (o currentMoveRules) getStopTimeoutMs(move *statepb.MoveRecord) (timeoutMs int64) {
 	for _, id := range o.listMountingTasks(move) {
-		timeoutMs = max(timeoutMs, scheduler.GetStopTimeoutMs(o.store.FindTask(id)))
+		timeoutMs = max(timeoutMs, scheduler.GetStopTimeoutMs(o.store, o.store.FindTask(id)))
 	}
 	return timeoutMs + markerTimeoutMs
 }

@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"github.com/quorate/quorate/api"
-	"github.com/quorate/quorate/internal/state/spec"
 	"github.com/quorate/quorate/internal/state/store"
 )
 
@@ -97,7 +96,9 @@ type PreemptionPlan struct {
 }
 
 // GetStopTimeoutMs returns the time from the stop of t after which its exit is no longer expected.
-func GetStopTimeoutMs(t *store.Task) int64 { return spec.GetMaxStopMs(t.Template.Spec) + stopMarginMs }
+func GetStopTimeoutMs(st *store.Store, t *store.Task) int64 {
+	return st.GetMaxStopMs(t.Template.Spec) + stopMarginMs
+}
 
 // PlanPreemption returns victims on w whose resources let the replica fit, and none of which is unnecessary. It takes those of the
 // lowest priority first, and among them the largest. found is false if no victims help, or if none are needed.
@@ -209,7 +210,7 @@ func (sc *Scheduler) listCandidates(request *PreemptionRequest, w *store.Worker)
 		s := sc.store.FindService(t.Template.ServiceID)
 		candidate, sl := Victim{Task: t, Service: s, Slot: t.Slot, Amount: t.Template.GetAmount(), rank: s.GetRank()}, s.GetSlot(t.Slot)
 		if t.IsStopping() {
-			isExpected := !request.ClaimedTasks[t.ID] && sc.store.ClockMs-t.UpdatedClockMs < GetStopTimeoutMs(t)
+			isExpected := !request.ClaimedTasks[t.ID] && sc.store.ClockMs-t.UpdatedClockMs < GetStopTimeoutMs(sc.store, t)
 			if candidate.rank = rankStopping; isExpected && (sl == nil || s.GetRank() >= request.HighestRank) {
 				candidates = append(candidates, candidate)
 			}

@@ -62,12 +62,16 @@ func GetDisruptionBudget(service *api.ServiceSpec, replicaCount uint32) uint32 {
 	return cmp.Or(service.GetMaxDisruptions(), max(1, (replicaCount+defaultDisruptionDivisor-1)/defaultDisruptionDivisor))
 }
 
-// GetMaxStopMs returns the longest time that a worker takes to stop a task: the stop delay and the grace period.
-func GetMaxStopMs(task *api.TaskSpec) int64 {
-	const defaultStopDelayMs, defaultGracePeriodMs = 2000, 10_000
-	delayMs := cmp.Or(task.StopDelayMs, new(uint32(defaultStopDelayMs)))
-	gracePeriodMs := cmp.Or(task.StopGracePeriodMs, new(uint32(defaultGracePeriodMs)))
-	return int64(*delayMs) + int64(*gracePeriodMs)
+// GetUnextendedStopMs returns the stop delay plus the grace period. Timers use store.Store.GetMaxStopMs, which adds what a worker may.
+func GetUnextendedStopMs(task *api.TaskSpec) int64 {
+	const defaultStopDelayMs = 2000
+	return int64(*cmp.Or(task.StopDelayMs, new(uint32(defaultStopDelayMs)))) + GetStopGracePeriodMs(task)
+}
+
+// GetStopGracePeriodMs returns the time between a task's stop signal and SIGKILL.
+func GetStopGracePeriodMs(task *api.TaskSpec) int64 {
+	const defaultGracePeriodMs = 10_000
+	return int64(*cmp.Or(task.StopGracePeriodMs, new(uint32(defaultGracePeriodMs))))
 }
 
 // GetMaxStartMs returns how long the health check that task states lets it be unhealthy after its start: the start period, and

@@ -29,6 +29,7 @@ type rules interface {
 	// Services.
 
 	appendWorkerRequirements(key []byte, r *ParsedRevision) []byte
+	getMaxStopMs(task *api.TaskSpec) int64
 	mayPullWith(s *Service, task *api.TaskSpec, version uint64) bool
 }
 

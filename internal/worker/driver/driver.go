@@ -54,6 +54,9 @@ type Traits struct {
 	Tunnel *api.WorkerTunnel
 	// GetAppliedTunnel, unless nil, returns the current value of Tunnel.AppliedKind. It does not block.
 	GetAppliedTunnel func() api.TunnelKind
+	// WaitUntilUnused, unless nil, blocks until no worker sends new connections to a task that has left the endpoints, or until
+	// ctx ends. healthyAt is when the task became healthy, or zero if that is long ago.
+	WaitUntilUnused func(ctx context.Context, taskID uint64, healthyAt time.Time)
 	// Volumes is nil unless the driver's tasks can have mounts.
 	Volumes VolumeEngine
 	// GetImageID, unless nil, returns the engine's ID of the image of a task that has not been removed, or "".
@@ -124,6 +127,8 @@ type Record struct {
 	Status Status
 	// StopDelay and StopGracePeriod are those of the task's spec. They may be 0 for a task that has exited.
 	StopDelay, StopGracePeriod time.Duration
+	// HasExtensibleStopDelay is that of the spec. A driver without Traits.WaitUntilUnused may omit it.
+	HasExtensibleStopDelay bool
 	// WritableSources holds at least the result of ListWritableSources.
 	WritableSources []string
 	// WritesSharedVolume is set if a writable mount has the scope shared, or an unknown one.
@@ -139,7 +144,7 @@ func NewRecord(identity Identity, status Status, spec *api.TaskSpec) Record {
 	return Record{
 		Identity: identity, Status: status,
 		StopDelay: GetStopDelay(spec), StopGracePeriod: GetStopGracePeriod(spec), WritableSources: ListWritableSources(spec),
-		WritesSharedVolume: WritesSharedVolume(spec),
+		WritesSharedVolume: WritesSharedVolume(spec), HasExtensibleStopDelay: spec.HasExtensibleStopDelay(),
 	}
 }
 

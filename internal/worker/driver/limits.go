@@ -8,8 +8,8 @@ const (
 	minFreeSecretInodes = 8
 
 	defaultStopGracePeriod = 10 * time.Second
-	// defaultStopDelay lets clients that refresh their endpoints every second move away from a task before its stop signal.
-	defaultStopDelay = 2 * time.Second
+	// DefaultStopDelay lets clients that refresh their endpoints every second move away from a task before its stop signal.
+	DefaultStopDelay = 2 * time.Second
 
 	// The defaults of a health check are Docker's.
 	defaultProbeInterval = 30 * time.Second

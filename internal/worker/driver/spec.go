@@ -18,7 +18,7 @@ func GetStopDelay(spec *api.TaskSpec) time.Duration {
 	case spec != nil && spec.StopDelayMs != nil:
 		return time.Duration(spec.GetStopDelayMs()) * time.Millisecond
 	case len(spec.GetPorts()) > 0 || check.GetHttpPort() != 0 || check.GetTcpPort() != 0 || spec.IsContainer() && len(spec.GetNetworks()) > 0:
-		return defaultStopDelay
+		return DefaultStopDelay
 	}
 	return 0
 }

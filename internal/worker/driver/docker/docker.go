@@ -240,6 +240,7 @@ func (d *Driver) GetTraits() driver.Traits {
 	traits.GetImageID = d.getImageID
 	if d.router != nil {
 		traits.Tunnel, traits.GetAppliedTunnel = d.router.GetTunnel(), d.router.GetAppliedTunnel
+		traits.WaitUntilUnused = d.router.WaitUntilUnused
 	}
 	return traits
 }
@@ -257,7 +258,8 @@ func (d *Driver) Attach(report func(driver.Status)) (records []driver.Record, _ 
 			records = append(records, driver.Record{
 				Identity: t.getIdentity(), Status: t.status, GPUMask: t.GPUMask, WasHealthy: t.WasHealthy,
 				StopDelay: t.StopDelay, StopGracePeriod: t.StopGracePeriod, WritableSources: t.writableSources,
-				WritesSharedVolume: *cmp.Or(t.WritesSharedVolume, new(len(t.writableSources) > 0)),
+				WritesSharedVolume:     *cmp.Or(t.WritesSharedVolume, new(len(t.writableSources) > 0)),
+				HasExtensibleStopDelay: *cmp.Or(t.HasExtensibleStopDelay, new(t.StopDelay == driver.DefaultStopDelay)),
 			})
 		} else {
 			d.removeTask(t)

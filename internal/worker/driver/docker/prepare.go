@@ -112,11 +112,12 @@ func (d *Driver) createRecord(request driver.Task, image *localImage) (record, e
 	return record{
 		FormatVersion: recordVersion, ID: request.ID, Service: request.Service, Slot: request.Slot, SpecHash: request.SpecHash,
 		StopSignal: strconv.Itoa(signal), StopDelay: driver.GetStopDelay(spec), StopGracePeriod: driver.GetStopGracePeriod(spec),
-		WritesSharedVolume: new(driver.WritesSharedVolume(spec)),
-		GPUMask:            request.GPUMask,
-		WasHealthy:         request.WasHealthy,
-		HasTerminal:        spec.GetContainer().GetTty(),
-		HealthCheck:        mergeHealthCheck(spec.HealthCheck, image.config), FilesDirectory: d.chooseFilesDirectory(spec),
+		WritesSharedVolume:     new(driver.WritesSharedVolume(spec)),
+		HasExtensibleStopDelay: new(spec.HasExtensibleStopDelay()),
+		GPUMask:                request.GPUMask,
+		WasHealthy:             request.WasHealthy,
+		HasTerminal:            spec.GetContainer().GetTty(),
+		HealthCheck:            mergeHealthCheck(spec.HealthCheck, image.config), FilesDirectory: d.chooseFilesDirectory(spec),
 	}, err
 }
 

@@ -47,6 +47,8 @@ type record struct {
 	Volumes []string `json:"volumes,omitempty"`
 	// WritesSharedVolume is the result of driver.WritesSharedVolume. Releases up to 0.3.0 omit it.
 	WritesSharedVolume *bool `json:"writes_shared_volume,omitempty"`
+	// HasExtensibleStopDelay is that of the spec. Releases up to 0.5.0 omit it, and do not record whether StopDelay is the default.
+	HasExtensibleStopDelay *bool `json:"has_extensible_stop_delay,omitempty"`
 	// GPUMask is that of driver.Task.
 	GPUMask uint64 `json:"gpu_mask,omitempty"`
 	// WasHealthy is that of driver.Task.

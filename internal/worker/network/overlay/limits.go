@@ -39,6 +39,15 @@ const (
 	// probeBufferBytes holds the responses of several thousand peers.
 	probeBufferBytes = 8 << 20
 
+	// maxQueriedSenders is the number of peers above which a worker does not ask them before it stops a task, which it does every
+	// senderQueryInterval.
+	maxQueriedSenders   = 64
+	senderQueryInterval = 200 * time.Millisecond
+	// confirmationMargin is the time from the last sender's confirmation to the stop signal. It is the TTL of a DNS response.
+	confirmationMargin = time.Second
+	// maxViewDelay is how late a worker with a lease can learn of a change: the longest delay of a heartbeat's reply, and two polls.
+	maxViewDelay = 5 * time.Second
+
 	// heldRoutesCheckInterval is the time between the checks of the routes on demand that no endpoint has.
 	heldRoutesCheckInterval = 5 * time.Second
 	// unansweredSenderTimeout bounds the wait for the route of a worker that has introduced itself.

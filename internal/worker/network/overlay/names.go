@@ -65,13 +65,15 @@ func (p *planner) planName(name directory.Selection, services *directory.Node, i
 		delete(p.names, name)
 	}
 	if !name.IsNetwork() {
-		elements, balanced := elementMap{}, planIngress(name.Name, services)
+		elements, records, balanced := elementMap{}, recordMap{}, planIngress(name.Name, services)
 		for _, endpoints := range balanced {
 			for _, e := range endpoints {
 				addSentTag(elements, e)
+				addEndpointState(records, e)
 			}
 		}
 		p.elements.replace(name, elements)
+		p.records.replace(name, records)
 		p.balancers.replace(name, balanced)
 		return
 	}
@@ -92,6 +94,7 @@ func (p *planner) planName(name directory.Selection, services *directory.Node, i
 			}
 			elements[p.getPeerElement(name.Scope, e.address)] = ""
 			addSentTag(elements, e)
+			addEndpointState(records, e)
 			records[resolver.GetTaskKey(name.Scope, taskName)] = encodeRecord(
 				resolver.Name{Hosts: []netip.Addr{e.address}},
 			)

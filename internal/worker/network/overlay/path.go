@@ -158,6 +158,7 @@ func (d *dataPath) applyEndpointChanges(changes inputs) {
 	if changes.view != nil {
 		d.planner.applyView(changes.view)
 	}
+	d.planner.setViewCompleteness(changes.isViewComplete)
 }
 
 // planOwnSubnets includes the subnets of tasks, whose assignment may arrive before the worker's route.

@@ -22,6 +22,7 @@ import (
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/async/wait"
+	"github.com/quorate/quorate/internal/wire/directory"
 	"github.com/quorate/quorate/internal/wire/workerpb"
 	"github.com/quorate/quorate/internal/worker/network/discovery"
 	"github.com/quorate/quorate/internal/worker/network/peering"
@@ -86,6 +87,7 @@ type Router struct {
 	// hasNewRouteSelection follows the introduction of an unknown worker.
 	hasNewRouteSelection wait.Signal
 	swarmSockets         swarmSockets
+	stopHolds            *stopHolds
 
 	// pathMutex guards path. It is taken before mutex.
 	pathMutex sync.Mutex
@@ -104,6 +106,8 @@ type Router struct {
 	isWritten               bool
 	// receivedView is the argument of ApplyView, and view is that with retained networks. Both are nil at first.
 	receivedView, view discovery.View
+	// selections is the last result of ListSelections.
+	selections []directory.Selection
 	// viewVersion is the version of view.
 	viewVersion uint64
 	// planned is what path has derived the kernel's state from, and plannedChanged follows each update.
@@ -128,6 +132,8 @@ type inputs struct {
 	// view is nil if it has not changed.
 	view      discovery.View
 	workerKey certificate.PublicKey
+	// isViewComplete is set if the current view has every selection.
+	isViewComplete bool
 	// routes and heldRoutes, the content of heldRoutesFileName, are nil unless routes on demand have changed.
 	routes     []*workerpb.DirectoryRoute
 	heldRoutes []byte
@@ -151,7 +157,7 @@ func Open(config Config) (*Router, error) {
 		site: s, changed: wait.NewSignal(), selectionsChanged: wait.NewSignal(), hasNewRouteSelection: wait.NewSignal(),
 		tasks: map[uint64]*localTask{}, exitedTasks: map[uint64]*Attachment{}, pending: newInputs(certificate.PublicKey{}), routeTable: loadRouteTable(s),
 	}
-	r.path, r.swarmSockets.added = newDataPath(s), wait.NewSignal()
+	r.path, r.swarmSockets.added, r.stopHolds = newDataPath(s), wait.NewSignal(), newStopHolds(s)
 	r.path.introducer.header, r.path.introducer.receive = computeIntroductionHeader(r.GetTunnel().PublicKey), r.receiveIntroduction
 	return r, nil
 }
@@ -198,6 +204,7 @@ func (r *Router) Run(ctx context.Context) {
 	background.Go(func() { r.path.peers.lookups.run(ctx, r.changed) })
 	background.Go(func() { r.checkHeldRoutes(ctx) })
 	background.Go(func() { r.signalRouteSelections(ctx) })
+	background.Go(func() { r.stopHolds.run(ctx) })
 	timer := time.NewTimer(checkInterval)
 	defer timer.Stop()
 	for {
@@ -225,6 +232,7 @@ func (r *Router) update(ctx context.Context, isCheck bool) error {
 	}
 	r.loadSwarmViews()
 	r.takeRouteChanges()
+	r.pending.isViewComplete = r.isViewComplete()
 	pending, version, view := r.pending, r.version, r.view
 	r.pending = newInputs(pending.workerKey)
 	r.mutex.Unlock()
@@ -239,6 +247,7 @@ func (r *Router) update(ctx context.Context, isCheck bool) error {
 	r.planned = plannedState{view: view, hasOwnRoute: r.path.peers.hasUsableOwnRoute()}
 	r.plannedChanged.Notify()
 	r.reachability = r.path.peers.reachability
+	r.stopHolds.setSenders(r.path.peers.listSenders())
 	r.isWritten = err == nil
 	if err == nil {
 		r.writtenVersion = version

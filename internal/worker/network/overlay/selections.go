@@ -87,7 +87,19 @@ func (r *Router) ListSelections() []directory.Selection {
 		requests.RemoveRequest(name)
 	}
 	selected = lo.Union(selected, listPrecedingNames(attachments, view))
-	return append(selections, selected[:min(len(selected), maxRequestedNames)]...)
+	selections = append(selections, selected[:min(len(selected), maxRequestedNames)]...)
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.selections = slices.Clone(selections)
+	return selections
+}
+
+// isViewComplete reports whether no selection awaits its first copy. The caller holds the mutex.
+func (r *Router) isViewComplete() bool {
+	return !slices.ContainsFunc(r.selections, func(selection directory.Selection) bool {
+		_, isFetched := r.receivedView[selection]
+		return !isFetched
+	})
 }
 
 // listFollowedScopes returns the scopes that the worker must follow for the task, as far as view shows them.

@@ -33,10 +33,15 @@ func serveProbes(directory Directory, probes net.PacketConn) error {
 	var exited []TaskProcess
 	var checkedAt time.Time
 	for {
-		probe := make([]byte, ProbeBytes)
-		_, sender, err := probes.ReadFrom(probe)
+		probe := make([]byte, StateQueryBytes)
+		length, sender, err := probes.ReadFrom(probe)
 		if err != nil {
 			return err
+		}
+		if length == StateQueryBytes {
+			// The sender repeats its query.
+			_, _ = probes.WriteTo(directory.respondToStateQuery(probe), sender)
+			continue
 		}
 		if time.Since(checkedAt) >= processCheckInterval {
 			exited, checkedAt = directory.listExitedProcesses(), time.Now()
@@ -49,6 +54,6 @@ func serveProbes(directory Directory, probes net.PacketConn) error {
 			}
 		}
 		// The sender counts a response that cannot be sent as lost.
-		_, _ = probes.WriteTo(append(probe, report...), sender)
+		_, _ = probes.WriteTo(append(probe[:ProbeBytes], report...), sender)
 	}
 }

@@ -13,6 +13,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/quorate/quorate/internal/storage"
@@ -118,6 +119,9 @@ type Directory string
 func (d Directory) getRecordsPath() string { return filepath.Join(string(d), recordsName) }
 
 func (k Key) getShardName() string {
+	if k[0] == endpointStateClass {
+		k = k[:strings.IndexByte(string(k), ' ')]
+	}
 	return fmt.Sprintf("%c-%d", k[0], crc32.ChecksumIEEE([]byte(k))%shardCount)
 }
 
