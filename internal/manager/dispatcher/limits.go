@@ -83,6 +83,8 @@ const (
 	// streamOpeningTime is charged for each stream, and removedWorkerMessageTime for each message of a removed worker.
 	streamOpeningTime        = time.Millisecond
 	removedWorkerMessageTime = 500 * time.Microsecond
+	// minChargedTime is the sum from which the costs of a stream's messages are charged.
+	minChargedTime = time.Millisecond
 	// A change of an assignment causes a probe reply and a few statuses, and a task up to four status updates.
 	creditPerChange = 5 * messageTime
 	creditPerTask   = 8 * statusUpdateTime

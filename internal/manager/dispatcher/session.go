@@ -33,7 +33,7 @@ type session struct {
 	// request is set from decodeRequest until handleRequest, so that it does not stay in memory during a wait.
 	request     *pooledRequest
 	requestSize int
-	// unchargedTime is the cost of the messages since the last chargeTime, invalid ones included.
+	// unchargedTime is the cost of the messages since the last charge, invalid ones included.
 	unchargedTime time.Duration
 }
 
@@ -69,7 +69,7 @@ func (s *session) close() {
 	s.requests.Wait()
 	s.dispatcher.workers.remove(s.worker)
 	// The message that ends a stream is charged too.
-	s.chargeTime()
+	s.chargeAllTime()
 	s.dispatcher.resources.streams.Release(s.worker.stream.PeerKey(), 1)
 }
 
@@ -113,7 +113,13 @@ func (s *session) handleRequest() error {
 
 // chargeTime charges the messages since the last call to the worker. It reports whether the worker is above its share,
 // in which case the owner calls waitForShare before the next message.
+//
+// A charge takes a lock that all streams share, and costs as much as a heartbeat, so small ones accumulate.
 func (s *session) chargeTime() (isThrottled bool) {
+	return s.unchargedTime >= minChargedTime && s.chargeAllTime()
+}
+
+func (s *session) chargeAllTime() (isThrottled bool) {
 	cost := float64(s.unchargedTime)
 	s.unchargedTime = 0
 	return s.dispatcher.resources.processingTime.Charge(s.worker.stream.PeerKey(), cost, time.Now()) > 0

@@ -1,6 +1,7 @@
 package dispatcher
 
 import (
+	"bytes"
 	"time"
 
 	"github.com/quorate/quorate/certificate"
@@ -51,8 +52,8 @@ func (w *workerStream) canReceiveAssignment(committed *statestore.Committed) boo
 
 // isMemberOf reports whether cluster has the worker's key at its index.
 func (w *workerStream) isMemberOf(cluster *state.State) bool {
-	index, found := cluster.Fleet().FindWorkerByKey(w.stream.PeerKey())
-	return found && index == w.index
+	key := w.stream.PeerKey()
+	return bytes.Equal(cluster.Fleet().GetWorkerSpec(w.index).GetKey(), key[:])
 }
 
 // buildAssignmentUpdate returns the worker's assignment update in committed. The caller holds sendMutex until it has
