@@ -51,8 +51,11 @@ func (a *Agent) startDirectoryPoller(ctx context.Context) {
 }
 
 // queueDirectoryUpdate passes on one update for each request of s, and never blocks.
-func (a *Agent) queueDirectoryUpdate(s *managerStream, update *workerpb.DirectoryUpdate) {
-	if update != nil && s.awaitsDirectory.Swap(false) {
+func (a *Agent) queueDirectoryUpdate(s *managerStream, response *workerpb.WorkerResponse) {
+	if response.AcceptsPollsWithHeartbeats {
+		s.acceptsPollsWithHeartbeats.Store(true)
+	}
+	if update := response.Directory; update != nil && s.awaitsDirectory.Swap(false) {
 		select {
 		case a.directoryResponses <- directoryResponse{s, update}:
 		default:
@@ -125,7 +128,7 @@ func (p *directoryPoller) sendRequest() {
 	p.mirror.FinishRefreshes()
 	if s := p.selectNextSession(); s != nil && len(selections) > 0 {
 		s.awaitsDirectory.Store(true)
-		s.stream.Send(&workerpb.WorkerRequest{Directory: p.mirror.CreateRequest()})
+		p.sendPoll(s, p.mirror.CreateRequest())
 	}
 }
 

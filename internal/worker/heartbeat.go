@@ -40,6 +40,46 @@ func (a *Agent) createHeartbeat(s *managerStream, read bool, now time.Time) *wor
 	return heartbeat
 }
 
+// createPeriodicHeartbeat is createHeartbeat for all but the first heartbeat of a stream.
+func (a *Agent) createPeriodicHeartbeat(s *managerStream, hasLease bool, now time.Time) *workerpb.Heartbeat {
+	// Only the manager that claims a newer assignment is asked for it, so a false claim costs the others nothing.
+	lacksAssignment := s.claimedCounter > a.guard.GetAssignment().GetChangeCounter()
+	heartbeat := a.createHeartbeat(s, lacksAssignment || a.guard.NeedsRead(s.index, now), now)
+	heartbeat.AcceptsPush = lacksAssignment && hasLease
+	return heartbeat
+}
+
+// sendPoll sends poll on s. Polls reach each manager as often as heartbeats do, so one message carries both if s accepts that.
+// The next heartbeat on s does not depend on the next poll: it follows within maxHeartbeatGap in any case.
+func (a *Agent) sendPoll(s *managerStream, poll *workerpb.DirectoryRequest) {
+	request := &workerpb.WorkerRequest{Directory: poll}
+	if !s.acceptsPollsWithHeartbeats.Load() || poll.SizeVT() > maxCombinedPollBytes {
+		s.stream.Send(request)
+		return
+	}
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if now := time.Now(); a.streams[s.index] == s && now.Sub(s.polledHeartbeatAt) >= streampb.HeartbeatInterval/2 {
+		request.Heartbeat, s.polledHeartbeatAt = a.createPeriodicHeartbeat(s, a.guard.CheckLease(now) == nil, now), now
+		if s.heartbeatTimer == nil {
+			s.heartbeatTimer = time.AfterFunc(maxHeartbeatGap, func() { a.sendOverdueHeartbeat(s) })
+		} else {
+			s.heartbeatTimer.Reset(maxHeartbeatGap)
+		}
+	}
+	s.stream.Send(request)
+}
+
+// sendOverdueHeartbeat sends the heartbeat that no poll has carried in time, and returns s to the agent's timer.
+func (a *Agent) sendOverdueHeartbeat(s *managerStream) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if now := time.Now(); a.streams[s.index] == s && now.Sub(s.polledHeartbeatAt) >= maxHeartbeatGap {
+		s.polledHeartbeatAt = time.Time{}
+		s.stream.Send(&workerpb.WorkerRequest{Heartbeat: a.createPeriodicHeartbeat(s, a.guard.CheckLease(now) == nil, now)})
+	}
+}
+
 // receiveHeartbeatReply returns the heartbeat that reply responds to. Each accepts one reply. reply may be nil.
 func (a *Agent) receiveHeartbeatReply(s *managerStream, reply *workerpb.HeartbeatReply, now time.Time) (sentHeartbeat, bool) {
 	slot := &s.heartbeats[reply.GetNumber()%heartbeatWindow]
@@ -89,11 +129,11 @@ func (a *Agent) sendHeartbeats() {
 		if s == nil {
 			continue
 		}
-		// Only the manager that claims a newer assignment is asked for it, so a false claim costs the others nothing.
-		lacksAssignment := s.claimedCounter > a.guard.GetAssignment().GetChangeCounter()
-		heartbeat := a.createHeartbeat(s, lacksAssignment || a.guard.NeedsRead(s.index, now), now)
-		heartbeat.AcceptsPush = lacksAssignment && leaseError == nil
-		s.stream.Send(&workerpb.WorkerRequest{Heartbeat: heartbeat})
+		// In the steady state, a stream whose heartbeats travel with polls needs no other one.
+		isSteady := leaseError == nil && a.heartbeatInterval == streampb.HeartbeatInterval && a.finalStatusSentAt.IsZero()
+		if !isSteady || s.polledHeartbeatAt.IsZero() {
+			s.stream.Send(&workerpb.WorkerRequest{Heartbeat: a.createPeriodicHeartbeat(s, leaseError == nil, now)})
+		}
 	}
 	a.retryFetches(now)
 	if a.hasEndedRuns {

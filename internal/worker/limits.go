@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/internal/wire/streampb"
 )
 
 const (
@@ -47,6 +48,10 @@ const (
 	// directoryPollInterval is the time between directory requests. Two intervals and a round trip must fit into the
 	// default stop delay.
 	directoryPollInterval = 500 * time.Millisecond
+	// maxCombinedPollBytes is the largest directory request that carries a heartbeat.
+	maxCombinedPollBytes = 4 << 10
+	// maxHeartbeatGap is the longest result of addJitter for streampb.HeartbeatInterval, and for four directoryPollIntervals.
+	maxHeartbeatGap = streampb.HeartbeatInterval * 11 / 10
 	// trustRetryInterval is the time between attempts to store a trust chain that the disk has refused.
 	trustRetryInterval = time.Second
 	// markDelay coalesces the writes of the mark.

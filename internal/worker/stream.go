@@ -34,6 +34,9 @@ type managerStream struct {
 
 	lastHeartbeatNumber uint64
 	heartbeats          [heartbeatWindow]sentHeartbeat
+	// polledHeartbeatAt is when a poll last carried a heartbeat. Unless it is zero, heartbeatTimer runs.
+	polledHeartbeatAt time.Time
+	heartbeatTimer    *time.Timer
 	// replyDelay is that of the last reply, and waitingSince when the first heartbeat after it was sent, or zero.
 	replyDelay   time.Duration
 	waitingSince time.Time
@@ -54,7 +57,9 @@ type managerStream struct {
 	hasWarned atomic.Bool
 	// awaitsDirectory is set from a directory request until its response.
 	awaitsDirectory atomic.Bool
-	swarmViews      swarmViewRequests
+	// acceptsPollsWithHeartbeats is set once a response has had that field.
+	acceptsPollsWithHeartbeats atomic.Bool
+	swarmViews                 swarmViewRequests
 }
 
 // serveManager handles the messages of manager index, whose key package link has checked.
@@ -85,7 +90,7 @@ func (a *Agent) serveManager(ctx context.Context, _ *certificate.Managers, index
 		if err = s.receiveDeltaAndProbe(response); err == nil {
 			isExpected, err = a.receiveAssignmentAndHeartbeat(s, response)
 		}
-		a.queueDirectoryUpdate(s, response.Directory)
+		a.queueDirectoryUpdate(s, response)
 		s.swarmViews.deliverResponse(response.SwarmView)
 		if response.Secret != nil {
 			a.receiveSecretReply(s, response.Secret)

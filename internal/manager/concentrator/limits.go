@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/quorate/quorate/internal/async/fairshare"
+	"github.com/quorate/quorate/internal/wire/streampb"
 )
 
 const (
@@ -24,9 +25,15 @@ const (
 )
 
 const (
-	// replicaInterval is the least time between two requests for the manager's directory, and so what a poll may wait.
-	replicaInterval = 50 * time.Millisecond
-	// replicaRetryInterval is the time between them while the replica has no directory.
+	// maxVersionAge is the age of the replica above which a poll waits for the next round.
+	maxVersionAge = 2 * streampb.ReplicaInterval
+	// An update of at most maxCombinedUpdateBytes waits for the reply to its poll's heartbeat, for at most maxUpdateDelay. A
+	// larger one needs many packets in any case, and the reply must be able to overtake it.
+	maxCombinedUpdateBytes = 12 << 10
+	maxUpdateDelay         = 40 * time.Millisecond
+	// maxQueuedPolls bounds the polls that wait for a builder. Further ones wait for a round, at most one for each worker.
+	maxQueuedPolls = 1024
+	// replicaRetryInterval is the time between two rounds while the replica has no directory.
 	replicaRetryInterval = time.Second
 	// maxRoundPolls keeps a workerpb.ReplicaRequest within api.MaxMessageFields.
 	maxRoundPolls = 1 << 14

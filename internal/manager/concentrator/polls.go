@@ -2,12 +2,10 @@ package concentrator
 
 import (
 	"context"
-	"iter"
 	"math"
 	"runtime"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -45,30 +43,10 @@ func newPollResources(monitor *fairshare.Monitor) *pollResources {
 	}
 }
 
-// directoryReader is the state of one worker's stream at a replica. A newer poll replaces one that waits.
-type directoryReader struct {
-	stream         *link.ServerStream
-	waitingRequest atomic.Pointer[workerpb.DirectoryRequest]
-	largePoll      atomic.Pointer[poll]
-	// These belong to the goroutine of the rounds.
-	networks       workerNetworks
-	networksDigest uint64
-}
-
-// poll is a request with the networks that the manager has stated after its arrival.
+// poll is a request whose turn has come.
 type poll struct {
-	reader   *directoryReader
-	request  *workerpb.DirectoryRequest
-	networks workerNetworks
-}
-
-// workerNetworks is the directory.Fleet of one worker, for requests that name no task. It is immutable.
-type workerNetworks []string
-
-func (n workerNetworks) ListWorkerNetworks(uint32) iter.Seq[string] { return slices.Values(n) }
-
-func (workerNetworks) FindTaskOwner(directory.Query) (_ directory.Query, found bool) {
-	return directory.Query{}, false
+	reader  *directoryReader
+	request *workerpb.DirectoryRequest
 }
 
 // takePoll reports whether encoded is a poll to which the replica responds. It blocks while the worker is above its share.
@@ -80,27 +58,56 @@ func (r *directoryReplica) takePoll(ctx context.Context, reader *directoryReader
 	if request == nil {
 		return false
 	}
-	if reader.waitingRequest.Swap(request) == nil {
+	if !reader.hasPolled && request.MinHeight != 0 {
+		reader.hasPolled = true
+		reader.sender.stream.Send(&workerpb.WorkerResponse{AcceptsPollsWithHeartbeats: true})
+	}
+	if !r.tryStartPoll(poll{reader, request}) && reader.waitingRequest.Swap(request) == nil {
 		r.mutex.Lock()
 		r.waitingReaders = append(r.waitingReaders, reader)
 		r.mutex.Unlock()
 		r.pollSignal.Notify()
 	}
 	cost := pollTime + link.EstimateMaxDecodeTime(len(encoded)) + time.Duration(len(request.Queries))*queryTime
-	_ = r.pollTime.ChargeAndWait(ctx, reader.stream.PeerKey(), float64(cost))
+	_ = r.pollTime.ChargeAndWait(ctx, reader.sender.stream.PeerKey(), float64(cost))
 	return true
+}
+
+// tryStartPoll passes p to the builders if it needs no round, and they are not behind. It does not block.
+func (r *directoryReplica) tryStartPoll(p poll) (isStarted bool) {
+	version, minHeight := r.version.Load(), p.request.MinHeight
+	if version == nil || !p.reader.isTracked.Load() || minHeight == 0 || minHeight > version.height || time.Since(version.receivedAt) > maxVersionAge {
+		return false
+	}
+	select {
+	case r.smallPolls <- p:
+		return true
+	default:
+		return false
+	}
+}
+
+// findPoll returns the encoded poll of a workerpb.WorkerRequest that has nothing else, or nil.
+func findPoll(encoded []byte) []byte {
+	number, wireType, tagLength := protowire.ConsumeTag(encoded)
+	if number != directoryFieldNumber || wireType != protowire.BytesType || len(encoded) > maxPollBytes {
+		return nil
+	}
+	if body, length := protowire.ConsumeBytes(encoded[tagLength:]); tagLength+length == len(encoded) {
+		return body
+	}
+	return nil
 }
 
 // decodePoll returns nil unless encoded is a workerpb.WorkerRequest with only a valid poll, which needs nothing but the
 // directory. Only the manager knows the owners of tasks.
 func decodePoll(encoded []byte) *workerpb.DirectoryRequest {
-	number, wireType, tagLength := protowire.ConsumeTag(encoded)
-	if number != directoryFieldNumber || wireType != protowire.BytesType || len(encoded) > maxPollBytes {
+	body := findPoll(encoded)
+	if body == nil {
 		return nil
 	}
-	body, length := protowire.ConsumeBytes(encoded[tagLength:])
 	request := &workerpb.DirectoryRequest{}
-	if tagLength+length != len(encoded) || api.DecodeBounded(body, request) != nil || len(request.Queries) > directory.MaxQueries {
+	if api.DecodeBounded(body, request) != nil || len(request.Queries) > directory.MaxQueries {
 		return nil
 	}
 	for _, query := range request.Queries {
@@ -111,8 +118,8 @@ func decodePoll(encoded []byte) *workerpb.DirectoryRequest {
 	return request
 }
 
-// takeWaitingPolls returns the polls of the next round, and the request that lists their workers.
-func (r *directoryReplica) takeWaitingPolls() ([]poll, *workerpb.ReplicaRequest) {
+// takeWaitingPolls starts the waiting polls that the last round has satisfied, and returns those of the next round.
+func (r *directoryReplica) takeWaitingPolls() (polls []poll) {
 	r.mutex.Lock()
 	count := min(len(r.waitingReaders), maxRoundPolls)
 	readers := r.waitingReaders[:count]
@@ -120,27 +127,22 @@ func (r *directoryReplica) takeWaitingPolls() ([]poll, *workerpb.ReplicaRequest)
 		r.pollSignal.Notify()
 	}
 	r.mutex.Unlock()
-	polls, request := make([]poll, count), &workerpb.ReplicaRequest{Readers: make([]*workerpb.ReplicaReader, count)}
-	for index, reader := range readers {
-		key := reader.stream.PeerKey()
-		polls[index] = poll{reader: reader, request: reader.waitingRequest.Swap(nil)}
-		request.Readers[index] = &workerpb.ReplicaReader{WorkerKey: key[:], NetworksDigest: reader.networksDigest}
+	for _, reader := range readers {
+		if p := (poll{reader, reader.waitingRequest.Swap(nil)}); !r.tryStartPoll(p) {
+			polls = append(polls, p)
+		}
 	}
-	return polls, request
+	return polls
 }
 
 // dispatchPolls passes the polls that the manager permits to the builders. It blocks while those are behind.
-func (r *directoryReplica) dispatchPolls(ctx context.Context, polls []poll, permissions []*workerpb.ReplicaReader) {
-	for index, permission := range permissions {
-		reader := polls[index].reader
-		if permission.NetworksDigest != reader.networksDigest {
-			reader.networks, reader.networksDigest = permission.Networks, permission.NetworksDigest
-		}
-		if polls[index].networks = reader.networks; permission.NetworksDigest == 0 {
+func (r *directoryReplica) dispatchPolls(ctx context.Context, polls []poll) {
+	for _, p := range polls {
+		if p.reader.networks.Load() == nil {
 			continue
 		}
 		select {
-		case r.smallPolls <- &polls[index]:
+		case r.smallPolls <- p:
 		case <-ctx.Done():
 			return
 		}
@@ -169,39 +171,42 @@ func consumeQueue[T any](ctx context.Context, queue <-chan T, handle func(T)) {
 	}
 }
 
-func (r *directoryReplica) serveSmallPoll(p *poll) {
-	if r.sendUpdate(p, maxSmallProofBytes) || p.reader.largePoll.Swap(new(*p)) != nil {
+func (r *directoryReplica) serveSmallPoll(p poll) {
+	if r.sendUpdate(p, maxSmallProofBytes) || p.reader.largeRequest.Swap(p.request) != nil {
 		return
 	}
 	select {
 	case r.largePolls <- p.reader:
 	default:
 		r.droppedPolls.Inc()
-		p.reader.largePoll.Store(nil)
+		p.reader.largeRequest.Store(nil)
 	}
 }
 
 func (r *directoryReplica) serveLargePoll(reader *directoryReader) {
-	r.sendUpdate(reader.largePoll.Swap(nil), math.MaxInt)
+	r.sendUpdate(poll{reader, reader.largeRequest.Swap(nil)}, math.MaxInt)
 }
 
 // sendUpdate reports false, and sends nothing, if the proofs exceed maxProofBytes.
-func (r *directoryReplica) sendUpdate(p *poll, maxProofBytes int) (isFinished bool) {
-	version, key := r.version.Load(), p.reader.stream.PeerKey()
-	if version == nil || r.directoryBytes.GetDelay(key, time.Now()) > 0 {
+func (r *directoryReplica) sendUpdate(p poll, maxProofBytes int) (isFinished bool) {
+	// In this order, the networks of a tracked reader are at least as new as the version.
+	version := r.version.Load()
+	networks, key := p.reader.networks.Load(), p.reader.sender.stream.PeerKey()
+	if version == nil || networks == nil || r.directoryBytes.GetDelay(key, time.Now()) > 0 {
 		r.droppedPolls.Inc()
 		return true
 	}
-	response := directory.NewResponse(directory.Source{Root: version.root, Fleet: p.networks, WorkerKey: key}, p.request)
-	defer response.Release()
+	response := directory.NewResponse(directory.Source{Root: version.root, Fleet: networks, WorkerKey: key}, p.request)
 	proofs, isSmall := response.BuildSmallProofs(maxProofBytes)
-	if len(proofs) > 0 {
-		header := version.header
-		update := &workerpb.DirectoryUpdate{Certificate: header.Certificate, Root: header.Root, Path: header.Path, Proofs: proofs}
-		size := float64(update.SizeVT())
-		p.reader.stream.Send(&workerpb.WorkerResponse{Directory: update})
-		r.directoryBytes.Charge(key, size, time.Now())
-		r.sentBytes.Add(size)
+	if len(proofs) == 0 {
+		response.Release()
+		return isSmall
 	}
-	return isSmall
+	header := version.header
+	update := &workerpb.DirectoryUpdate{Certificate: header.Certificate, Root: header.Root, Path: header.Path, Proofs: proofs}
+	size := update.SizeVT()
+	r.directoryBytes.Charge(key, float64(size), time.Now())
+	r.sentBytes.Add(float64(size))
+	p.reader.sender.sendUpdate(&builtUpdate{WorkerResponse: &workerpb.WorkerResponse{Directory: update}, response: response}, size)
+	return true
 }

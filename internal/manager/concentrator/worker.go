@@ -44,6 +44,7 @@ func (c *Concentrator) serveConnection(ctx context.Context, _ transport.Channel,
 	var greetedEpoch uint64
 	err := link.ServeEpochs(connection, func(stream *link.ServerStream) error {
 		worker := &workerStream{downstream: stream, welcomes: make(chan []byte, 1)}
+		worker.reader.sender.stream = stream
 		worker.ended, worker.end = context.WithCancel(context.Background())
 		current, err := c.greetWorker(ctx, worker, &greetedEpoch)
 		if worker.upstream != nil {
@@ -118,15 +119,20 @@ func (w *workerStream) completeWelcome(ctx context.Context, welcome *streampb.We
 // forwardRequests passes on the requests that replica does not take, until the worker's stream ends. While the manager is
 // down, the requests are dropped.
 func (w *workerStream) forwardRequests(replica *directoryReplica) error {
-	w.reader.stream = w.downstream
+	defer replica.closeReader(&w.reader)
 	var request transport.Encoded
 	for {
 		err := w.downstream.Receive(&request)
 		if err != nil {
 			return err
 		}
-		if !replica.takePoll(w.ended, &w.reader, request.Data) {
-			request.IsBulk = len(request.Data) <= maxUnorderedReplyBytes && bytes.HasPrefix(request.Data, relayReplyPrefix)
+		heartbeat, remainder := splitHeartbeat(request.Data)
+		if heartbeat != nil {
+			w.reader.sender.expectReply()
+			w.upstream.Forward(&transport.Encoded{Data: heartbeat})
+		}
+		if !replica.takePoll(w.ended, &w.reader, remainder) {
+			request.Data, request.IsBulk = remainder, len(remainder) <= maxUnorderedReplyBytes && bytes.HasPrefix(remainder, relayReplyPrefix)
 			w.upstream.Forward(&request)
 		}
 		if cap(request.Data) > maxKeptBufferBytes {
@@ -157,7 +163,7 @@ func (w *workerStream) HandleMessage(message transport.Encoded) {
 		return
 	}
 	w.outgoing = message
-	w.downstream.Send(&w.outgoing)
+	w.reader.sender.forwardResponse(&w.outgoing)
 	w.outgoing.Data = nil
 }
 

@@ -22,8 +22,8 @@ const maxReplicaPartBytes = 1 << 20
 
 var networksDigestSeed = maphash.MakeSeed()
 
-// replicaSource keeps one concentrator's replica of the directory current. Its cost depends on the changes of the
-// directory, and on the workers only by one lookup for each poll.
+// replicaSource keeps one concentrator's replica of the directory current, and its copies of the workers' networks. Its cost
+// depends on the changes of those two, and not on the polls.
 type replicaSource struct {
 	dispatcher *Dispatcher
 	stream     sender
@@ -32,6 +32,8 @@ type replicaSource struct {
 	cancel     context.CancelFunc
 	// sentRoot is the directory that the replica has after the last response.
 	sentRoot *directory.Node
+	// sentSnapshot is that of the last response, or nil if that had no header or no network changes.
+	sentSnapshot *replicaSnapshot
 }
 
 // startReplicaSource serves stream on a goroutine of group, until it ends.
@@ -43,12 +45,13 @@ func (d *Dispatcher) startReplicaSource(ctx context.Context, stream *trunk.Strea
 	ctx, s.cancel = context.WithCancel(ctx)
 	group.Go(func() {
 		defer s.stream.Close()
+		defer d.replicaSnapshots.releaseLatest()
 		for err := error(nil); err == nil; {
 			select {
 			case <-ctx.Done():
 				return
 			case encoded := <-s.requests:
-				err = panics.Call(func() error { return s.serveRequest(encoded) })
+				err = panics.Call(func() error { return s.serveRequest(ctx, encoded) })
 			}
 		}
 	})
@@ -67,33 +70,65 @@ func (s *replicaSource) HandleMessage(message transport.Encoded) {
 // HandleEnd implements trunk.Handler.
 func (s *replicaSource) HandleEnd(error) { s.cancel() }
 
-func (s *replicaSource) serveRequest(encoded []byte) error {
+func (s *replicaSource) serveRequest(ctx context.Context, encoded []byte) (err error) {
 	request := &workerpb.ReplicaRequest{}
-	if err := api.DecodeBounded(encoded, request); err != nil {
+	if err = api.DecodeBounded(encoded, request); err != nil {
 		return err
 	}
-	committed := s.dispatcher.config.States.GetLatest()
+	snapshot := &replicaSnapshot{committed: s.dispatcher.config.States.GetLatest()}
+	if request.AcceptsNetworkChanges {
+		if snapshot, err = s.dispatcher.replicaSnapshots.waitForNext(ctx, s.dispatcher.config.States); err != nil {
+			return err
+		}
+	}
+	committed := snapshot.committed
 	root, _ := committed.State.Fleet().GetDirectory()
 	if root == nil || !committed.CanServeReads() || committed.Checkpoint.Epoch != s.epoch {
+		s.sentSnapshot = nil
 		s.sendPart(&workerpb.ReplicaUpdate{IsLast: true})
 		return nil
 	}
-	part := &workerpb.ReplicaUpdate{Diff: directory.EncodeDiff(s.sentRoot, root)}
-	for s.sentRoot = root; len(part.Diff) > maxReplicaPartBytes; part.Diff = part.Diff[maxReplicaPartBytes:] {
+	changes := s.getChanges(snapshot, root)
+	if s.sentRoot, s.sentSnapshot = root, nil; request.AcceptsNetworkChanges {
+		s.sentSnapshot = snapshot
+	}
+	part := &workerpb.ReplicaUpdate{Diff: changes.diff, NetworkChanges: changes.networkChanges}
+	for ; len(part.Diff) > maxReplicaPartBytes; part.Diff = part.Diff[maxReplicaPartBytes:] {
 		s.sendPart(&workerpb.ReplicaUpdate{Diff: part.Diff[:maxReplicaPartBytes]})
+	}
+	for ; len(part.NetworkChanges) > maxReplicaPartBytes; part.NetworkChanges = part.NetworkChanges[maxReplicaPartBytes:] {
+		s.sendPart(&workerpb.ReplicaUpdate{NetworkChanges: part.NetworkChanges[:maxReplicaPartBytes]})
 	}
 	readerBytes := 0
 	for _, reader := range request.Readers {
-		completeReader(reader, committed)
+		if completeReader(reader, committed); !request.AcceptsNetworkChanges {
+			reader.Networks = slices.Compact(reader.Networks)
+		}
 		part.Readers = append(part.Readers, reader)
 		if readerBytes += reader.SizeVT(); readerBytes > maxReplicaPartBytes {
 			s.sendPart(part)
 			part, readerBytes = &workerpb.ReplicaUpdate{}, 0
 		}
 	}
-	part.IsLast, part.Header = true, newDirectoryUpdate(committed)
+	part.IsLast, part.Header, part.HasNetworkChanges = true, newDirectoryUpdate(committed), request.AcceptsNetworkChanges
 	s.sendPart(part)
 	return nil
+}
+
+// getChanges returns the changes from the last response to snapshot, whose directory is root. They must not be modified.
+func (s *replicaSource) getChanges(snapshot *replicaSnapshot, root *directory.Node) replicaChanges {
+	if s.sentSnapshot == nil {
+		return replicaChanges{diff: directory.EncodeDiff(s.sentRoot, root)}
+	}
+	encodeChanges := func() replicaChanges {
+		networkChanges := snapshot.committed.State.Fleet().EncodeNetworkChanges(s.sentSnapshot.committed.State.Fleet())
+		return replicaChanges{directory.EncodeDiff(s.sentRoot, root), networkChanges}
+	}
+	if snapshot.number != s.sentSnapshot.number+1 {
+		return encodeChanges()
+	}
+	snapshot.encodeOnce.Do(func() { snapshot.changes = encodeChanges() })
+	return snapshot.changes
 }
 
 func (s *replicaSource) sendPart(part *workerpb.ReplicaUpdate) {
@@ -111,10 +146,11 @@ func completeReader(reader *workerpb.ReplicaReader, committed *statestore.Commit
 	if !isMember {
 		return
 	}
+	reader.WorkerIndex = index
 	for network := range fleet.ListWorkerNetworks(index) {
 		reader.NetworksDigest += maphash.String(networksDigestSeed, network)
 	}
 	if reader.NetworksDigest |= 1; reader.NetworksDigest != knownDigest {
-		reader.Networks = slices.Compact(slices.Sorted(fleet.ListWorkerNetworks(index)))
+		reader.Networks = slices.Sorted(fleet.ListWorkerNetworks(index))
 	}
 }

@@ -72,7 +72,8 @@ type Dispatcher struct {
 	pushSignal, bulkSignal      wait.Signal
 	pacer                       *pacer.Pacer
 	// directoryPolls holds each worker with an unread directory request once.
-	directoryPolls chan directoryPoll
+	directoryPolls   chan directoryPoll
+	replicaSnapshots replicaSnapshots
 
 	// earlyReads wait for the next read wait, and queuedReads for the pacer.
 	earlyReads, queuedReads readQueue

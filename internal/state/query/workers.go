@@ -5,22 +5,8 @@ import (
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
-	"github.com/quorate/quorate/internal/wire/directory"
 	"github.com/quorate/quorate/internal/wire/statepb"
 )
-
-// ListWorkerNetworks iterates over the networks of each task of an existing worker, stopping ones included.
-func (q *Reader) ListWorkerNetworks(index uint32) iter.Seq[string] {
-	return func(yield func(string) bool) {
-		for t := range q.store.Workers.Get(index).Tasks.All() {
-			for _, attachment := range t.Template.GetAttachments() {
-				if network, _ := directory.ParseScope(attachment.Scope); attachment.IsNetwork() && !yield(network) {
-					return
-				}
-			}
-		}
-	}
-}
 
 // GetWorkerValues returns what commands set of a worker. workerSpec is nil if the worker does not exist.
 func (q *Reader) GetWorkerValues(name string) (workerSpec *api.WorkerSpec, availability api.Availability) {

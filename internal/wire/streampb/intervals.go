@@ -6,6 +6,8 @@ import "time"
 const (
 	// HeartbeatInterval is the time between a worker's heartbeats.
 	HeartbeatInterval = 2 * time.Second
+	// ReplicaInterval is the least time between two versions of a concentrator's replica of the directory.
+	ReplicaInterval = 50 * time.Millisecond
 	// LeaseDuration is how long after sending a heartbeat a worker may rely on its replies.
 	LeaseDuration = 6 * time.Second
 	// HeartbeatTimeout is the time without a heartbeat after which a manager reports a worker as unresponsive.

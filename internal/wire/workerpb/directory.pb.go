@@ -288,8 +288,11 @@ type DirectoryRequest struct {
 	Queries []*DirectoryQuery      `protobuf:"bytes,1,rep,name=queries,proto3" json:"queries,omitempty"`
 	// If set, a query for task-ID or for an address under in-addr.arpa also gets the proof of a name that has that task.
 	AcceptsTaskOwners bool `protobuf:"varint,2,opt,name=accepts_task_owners,json=acceptsTaskOwners,proto3" json:"accepts_task_owners,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The highest height that the worker has verified. If it is not 0, a concentrator whose replica has reached it may respond
+	// at once, instead of asking its manager first.
+	MinHeight     uint64 `protobuf:"varint,3,opt,name=min_height,json=minHeight,proto3" json:"min_height,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DirectoryRequest) Reset() {
@@ -334,6 +337,13 @@ func (x *DirectoryRequest) GetAcceptsTaskOwners() bool {
 		return x.AcceptsTaskOwners
 	}
 	return false
+}
+
+func (x *DirectoryRequest) GetMinHeight() uint64 {
+	if x != nil {
+		return x.MinHeight
+	}
+	return 0
 }
 
 // DirectoryQuery names a selection of the directory, and describes the worker's copy of it.
@@ -568,10 +578,12 @@ const file_internal_wire_workerpb_directory_proto_rawDesc = "" +
 	"\x0fprevious_subnet\x18\x04 \x01(\aR\x0epreviousSubnet\x120\n" +
 	"\x06tunnel\x18\x05 \x01(\v2\x18.quorate.v1.WorkerTunnelR\x06tunnel\x12\x17\n" +
 	"\ais_down\x18\x06 \x01(\bR\x06isDown\x12!\n" +
-	"\fworker_index\x18\a \x01(\rR\vworkerIndex\"x\n" +
+	"\fworker_index\x18\a \x01(\rR\vworkerIndex\"\x97\x01\n" +
 	"\x10DirectoryRequest\x124\n" +
 	"\aqueries\x18\x01 \x03(\v2\x1a.quorate.v1.DirectoryQueryR\aqueries\x12.\n" +
-	"\x13accepts_task_owners\x18\x02 \x01(\bR\x11acceptsTaskOwners\"s\n" +
+	"\x13accepts_task_owners\x18\x02 \x01(\bR\x11acceptsTaskOwners\x12\x1d\n" +
+	"\n" +
+	"min_height\x18\x03 \x01(\x04R\tminHeight\"s\n" +
 	"\x0eDirectoryQuery\x12\x14\n" +
 	"\x05scope\x18\x01 \x01(\tR\x05scope\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x16\n" +

@@ -23,10 +23,13 @@ const (
 
 // ReplicaRequest asks for the manager's latest directory, and for what the workers with waiting polls may read of it.
 type ReplicaRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Readers       []*ReplicaReader       `protobuf:"bytes,1,rep,name=readers,proto3" json:"readers,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Readers []*ReplicaReader       `protobuf:"bytes,1,rep,name=readers,proto3" json:"readers,omitempty"`
+	// The concentrator keeps the readers' networks current with ReplicaUpdate.network_changes. The manager then responds at
+	// the next of the instants that all its concentrators share.
+	AcceptsNetworkChanges bool `protobuf:"varint,2,opt,name=accepts_network_changes,json=acceptsNetworkChanges,proto3" json:"accepts_network_changes,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *ReplicaRequest) Reset() {
@@ -66,6 +69,13 @@ func (x *ReplicaRequest) GetReaders() []*ReplicaReader {
 	return nil
 }
 
+func (x *ReplicaRequest) GetAcceptsNetworkChanges() bool {
+	if x != nil {
+		return x.AcceptsNetworkChanges
+	}
+	return false
+}
+
 // ReplicaReader is a worker that reads the directory through a concentrator.
 type ReplicaReader struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -74,8 +84,11 @@ type ReplicaReader struct {
 	// Identifies the worker's networks. A request has the last value that the concentrator has received, or 0. A response
 	// has 0 if the worker may read nothing.
 	NetworksDigest uint64 `protobuf:"fixed64,2,opt,name=networks_digest,json=networksDigest,proto3" json:"networks_digest,omitempty"`
-	// Set in a response whose networks_digest differs from the request's.
-	Networks      []string `protobuf:"bytes,3,rep,name=networks,proto3" json:"networks,omitempty"`
+	// Set in a response whose networks_digest differs from the request's. With accepts_network_changes, a network occurs once
+	// for each attachment of a task to it.
+	Networks []string `protobuf:"bytes,3,rep,name=networks,proto3" json:"networks,omitempty"`
+	// Set in a response.
+	WorkerIndex   uint32 `protobuf:"varint,4,opt,name=worker_index,json=workerIndex,proto3" json:"worker_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -131,6 +144,75 @@ func (x *ReplicaReader) GetNetworks() []string {
 	return nil
 }
 
+func (x *ReplicaReader) GetWorkerIndex() uint32 {
+	if x != nil {
+		return x.WorkerIndex
+	}
+	return 0
+}
+
+// NetworkChange is the difference between two versions of ReplicaReader.networks.
+type NetworkChange struct {
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	AddedNetworks   []string               `protobuf:"bytes,1,rep,name=added_networks,json=addedNetworks,proto3" json:"added_networks,omitempty"`
+	RemovedNetworks []string               `protobuf:"bytes,2,rep,name=removed_networks,json=removedNetworks,proto3" json:"removed_networks,omitempty"`
+	// The worker that had the index has left the cluster.
+	IsWorkerRemoved bool `protobuf:"varint,3,opt,name=is_worker_removed,json=isWorkerRemoved,proto3" json:"is_worker_removed,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *NetworkChange) Reset() {
+	*x = NetworkChange{}
+	mi := &file_internal_wire_workerpb_directory_replica_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NetworkChange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NetworkChange) ProtoMessage() {}
+
+func (x *NetworkChange) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_workerpb_directory_replica_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NetworkChange.ProtoReflect.Descriptor instead.
+func (*NetworkChange) Descriptor() ([]byte, []int) {
+	return file_internal_wire_workerpb_directory_replica_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *NetworkChange) GetAddedNetworks() []string {
+	if x != nil {
+		return x.AddedNetworks
+	}
+	return nil
+}
+
+func (x *NetworkChange) GetRemovedNetworks() []string {
+	if x != nil {
+		return x.RemovedNetworks
+	}
+	return nil
+}
+
+func (x *NetworkChange) GetIsWorkerRemoved() bool {
+	if x != nil {
+		return x.IsWorkerRemoved
+	}
+	return false
+}
+
 // ReplicaUpdate is one part of the response to a ReplicaRequest.
 type ReplicaUpdate struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -140,14 +222,19 @@ type ReplicaUpdate struct {
 	Readers []*ReplicaReader `protobuf:"bytes,2,rep,name=readers,proto3" json:"readers,omitempty"`
 	IsLast  bool             `protobuf:"varint,3,opt,name=is_last,json=isLast,proto3" json:"is_last,omitempty"`
 	// In the last part: the update for a worker, without proofs. It is absent while the manager has no directory to serve.
-	Header        *DirectoryUpdate `protobuf:"bytes,4,opt,name=header,proto3" json:"header,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Header *DirectoryUpdate `protobuf:"bytes,4,opt,name=header,proto3" json:"header,omitempty"`
+	// The parts together hold the changes of all workers since the previous response, if that had a header: see
+	// directory.AppendNetworkChange. The readers of this response include them already.
+	NetworkChanges []byte `protobuf:"bytes,5,opt,name=network_changes,json=networkChanges,proto3" json:"network_changes,omitempty"`
+	// In the last part: network_changes is complete. Otherwise the concentrator asks for the networks with each poll.
+	HasNetworkChanges bool `protobuf:"varint,6,opt,name=has_network_changes,json=hasNetworkChanges,proto3" json:"has_network_changes,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ReplicaUpdate) Reset() {
 	*x = ReplicaUpdate{}
-	mi := &file_internal_wire_workerpb_directory_replica_proto_msgTypes[2]
+	mi := &file_internal_wire_workerpb_directory_replica_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -159,7 +246,7 @@ func (x *ReplicaUpdate) String() string {
 func (*ReplicaUpdate) ProtoMessage() {}
 
 func (x *ReplicaUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_workerpb_directory_replica_proto_msgTypes[2]
+	mi := &file_internal_wire_workerpb_directory_replica_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -172,7 +259,7 @@ func (x *ReplicaUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaUpdate.ProtoReflect.Descriptor instead.
 func (*ReplicaUpdate) Descriptor() ([]byte, []int) {
-	return file_internal_wire_workerpb_directory_replica_proto_rawDescGZIP(), []int{2}
+	return file_internal_wire_workerpb_directory_replica_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *ReplicaUpdate) GetDiff() []byte {
@@ -203,24 +290,46 @@ func (x *ReplicaUpdate) GetHeader() *DirectoryUpdate {
 	return nil
 }
 
+func (x *ReplicaUpdate) GetNetworkChanges() []byte {
+	if x != nil {
+		return x.NetworkChanges
+	}
+	return nil
+}
+
+func (x *ReplicaUpdate) GetHasNetworkChanges() bool {
+	if x != nil {
+		return x.HasNetworkChanges
+	}
+	return false
+}
+
 var File_internal_wire_workerpb_directory_replica_proto protoreflect.FileDescriptor
 
 const file_internal_wire_workerpb_directory_replica_proto_rawDesc = "" +
 	"\n" +
 	".internal/wire/workerpb/directory_replica.proto\x12\n" +
-	"quorate.v1\x1a&internal/wire/workerpb/directory.proto\"E\n" +
+	"quorate.v1\x1a&internal/wire/workerpb/directory.proto\"}\n" +
 	"\x0eReplicaRequest\x123\n" +
-	"\areaders\x18\x01 \x03(\v2\x19.quorate.v1.ReplicaReaderR\areaders\"s\n" +
+	"\areaders\x18\x01 \x03(\v2\x19.quorate.v1.ReplicaReaderR\areaders\x126\n" +
+	"\x17accepts_network_changes\x18\x02 \x01(\bR\x15acceptsNetworkChanges\"\x96\x01\n" +
 	"\rReplicaReader\x12\x1d\n" +
 	"\n" +
 	"worker_key\x18\x01 \x01(\fR\tworkerKey\x12'\n" +
 	"\x0fnetworks_digest\x18\x02 \x01(\x06R\x0enetworksDigest\x12\x1a\n" +
-	"\bnetworks\x18\x03 \x03(\tR\bnetworks\"\xa6\x01\n" +
+	"\bnetworks\x18\x03 \x03(\tR\bnetworks\x12!\n" +
+	"\fworker_index\x18\x04 \x01(\rR\vworkerIndex\"\x8d\x01\n" +
+	"\rNetworkChange\x12%\n" +
+	"\x0eadded_networks\x18\x01 \x03(\tR\raddedNetworks\x12)\n" +
+	"\x10removed_networks\x18\x02 \x03(\tR\x0fremovedNetworks\x12*\n" +
+	"\x11is_worker_removed\x18\x03 \x01(\bR\x0fisWorkerRemoved\"\xff\x01\n" +
 	"\rReplicaUpdate\x12\x12\n" +
 	"\x04diff\x18\x01 \x01(\fR\x04diff\x123\n" +
 	"\areaders\x18\x02 \x03(\v2\x19.quorate.v1.ReplicaReaderR\areaders\x12\x17\n" +
 	"\ais_last\x18\x03 \x01(\bR\x06isLast\x123\n" +
-	"\x06header\x18\x04 \x01(\v2\x1b.quorate.v1.DirectoryUpdateR\x06headerB3Z1github.com/quorate/quorate/internal/wire/workerpbb\x06proto3"
+	"\x06header\x18\x04 \x01(\v2\x1b.quorate.v1.DirectoryUpdateR\x06header\x12'\n" +
+	"\x0fnetwork_changes\x18\x05 \x01(\fR\x0enetworkChanges\x12.\n" +
+	"\x13has_network_changes\x18\x06 \x01(\bR\x11hasNetworkChangesB3Z1github.com/quorate/quorate/internal/wire/workerpbb\x06proto3"
 
 var (
 	file_internal_wire_workerpb_directory_replica_proto_rawDescOnce sync.Once
@@ -234,17 +343,18 @@ func file_internal_wire_workerpb_directory_replica_proto_rawDescGZIP() []byte {
 	return file_internal_wire_workerpb_directory_replica_proto_rawDescData
 }
 
-var file_internal_wire_workerpb_directory_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_internal_wire_workerpb_directory_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_internal_wire_workerpb_directory_replica_proto_goTypes = []any{
 	(*ReplicaRequest)(nil),  // 0: quorate.v1.ReplicaRequest
 	(*ReplicaReader)(nil),   // 1: quorate.v1.ReplicaReader
-	(*ReplicaUpdate)(nil),   // 2: quorate.v1.ReplicaUpdate
-	(*DirectoryUpdate)(nil), // 3: quorate.v1.DirectoryUpdate
+	(*NetworkChange)(nil),   // 2: quorate.v1.NetworkChange
+	(*ReplicaUpdate)(nil),   // 3: quorate.v1.ReplicaUpdate
+	(*DirectoryUpdate)(nil), // 4: quorate.v1.DirectoryUpdate
 }
 var file_internal_wire_workerpb_directory_replica_proto_depIdxs = []int32{
 	1, // 0: quorate.v1.ReplicaRequest.readers:type_name -> quorate.v1.ReplicaReader
 	1, // 1: quorate.v1.ReplicaUpdate.readers:type_name -> quorate.v1.ReplicaReader
-	3, // 2: quorate.v1.ReplicaUpdate.header:type_name -> quorate.v1.DirectoryUpdate
+	4, // 2: quorate.v1.ReplicaUpdate.header:type_name -> quorate.v1.DirectoryUpdate
 	3, // [3:3] is the sub-list for method output_type
 	3, // [3:3] is the sub-list for method input_type
 	3, // [3:3] is the sub-list for extension type_name
@@ -264,7 +374,7 @@ func file_internal_wire_workerpb_directory_replica_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_workerpb_directory_replica_proto_rawDesc), len(file_internal_wire_workerpb_directory_replica_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   3,
+			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -25,6 +25,7 @@ func (m *ReplicaRequest) CloneVT() *ReplicaRequest {
 		return (*ReplicaRequest)(nil)
 	}
 	r := new(ReplicaRequest)
+	r.AcceptsNetworkChanges = m.AcceptsNetworkChanges
 	if rhs := m.Readers; rhs != nil {
 		tmpContainer := make([]*ReplicaReader, len(rhs))
 		for k, v := range rhs {
@@ -49,6 +50,7 @@ func (m *ReplicaReader) CloneVT() *ReplicaReader {
 	}
 	r := new(ReplicaReader)
 	r.NetworksDigest = m.NetworksDigest
+	r.WorkerIndex = m.WorkerIndex
 	if rhs := m.WorkerKey; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -70,6 +72,33 @@ func (m *ReplicaReader) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
+func (m *NetworkChange) CloneVT() *NetworkChange {
+	if m == nil {
+		return (*NetworkChange)(nil)
+	}
+	r := new(NetworkChange)
+	r.IsWorkerRemoved = m.IsWorkerRemoved
+	if rhs := m.AddedNetworks; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.AddedNetworks = tmpContainer
+	}
+	if rhs := m.RemovedNetworks; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.RemovedNetworks = tmpContainer
+	}
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *NetworkChange) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
 func (m *ReplicaUpdate) CloneVT() *ReplicaUpdate {
 	if m == nil {
 		return (*ReplicaUpdate)(nil)
@@ -77,6 +106,7 @@ func (m *ReplicaUpdate) CloneVT() *ReplicaUpdate {
 	r := new(ReplicaUpdate)
 	r.IsLast = m.IsLast
 	r.Header = m.Header.CloneVT()
+	r.HasNetworkChanges = m.HasNetworkChanges
 	if rhs := m.Diff; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -88,6 +118,11 @@ func (m *ReplicaUpdate) CloneVT() *ReplicaUpdate {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.Readers = tmpContainer
+	}
+	if rhs := m.NetworkChanges; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.NetworkChanges = tmpBytes
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -123,6 +158,9 @@ func (this *ReplicaRequest) EqualVT(that *ReplicaRequest) bool {
 			}
 		}
 	}
+	if this.AcceptsNetworkChanges != that.AcceptsNetworkChanges {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -154,11 +192,51 @@ func (this *ReplicaReader) EqualVT(that *ReplicaReader) bool {
 			return false
 		}
 	}
+	if this.WorkerIndex != that.WorkerIndex {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
 func (this *ReplicaReader) EqualMessageVT(thatMsg proto.Message) bool {
 	that, ok := thatMsg.(*ReplicaReader)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *NetworkChange) EqualVT(that *NetworkChange) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if len(this.AddedNetworks) != len(that.AddedNetworks) {
+		return false
+	}
+	for i, vx := range this.AddedNetworks {
+		vy := that.AddedNetworks[i]
+		if vx != vy {
+			return false
+		}
+	}
+	if len(this.RemovedNetworks) != len(that.RemovedNetworks) {
+		return false
+	}
+	for i, vx := range this.RemovedNetworks {
+		vy := that.RemovedNetworks[i]
+		if vx != vy {
+			return false
+		}
+	}
+	if this.IsWorkerRemoved != that.IsWorkerRemoved {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *NetworkChange) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*NetworkChange)
 	if !ok {
 		return false
 	}
@@ -194,6 +272,12 @@ func (this *ReplicaUpdate) EqualVT(that *ReplicaUpdate) bool {
 		return false
 	}
 	if !this.Header.EqualVT(that.Header) {
+		return false
+	}
+	if string(this.NetworkChanges) != string(that.NetworkChanges) {
+		return false
+	}
+	if this.HasNetworkChanges != that.HasNetworkChanges {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -235,6 +319,16 @@ func (m *ReplicaRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.AcceptsNetworkChanges {
+		i--
+		if m.AcceptsNetworkChanges {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x10
 	}
 	if len(m.Readers) > 0 {
 		for iNdEx := len(m.Readers) - 1; iNdEx >= 0; iNdEx-- {
@@ -281,6 +375,11 @@ func (m *ReplicaReader) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.WorkerIndex != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WorkerIndex))
+		i--
+		dAtA[i] = 0x20
+	}
 	if len(m.Networks) > 0 {
 		for iNdEx := len(m.Networks) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.Networks[iNdEx])
@@ -302,6 +401,67 @@ func (m *ReplicaReader) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.WorkerKey)))
 		i--
 		dAtA[i] = 0xa
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *NetworkChange) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *NetworkChange) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *NetworkChange) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsWorkerRemoved {
+		i--
+		if m.IsWorkerRemoved {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x18
+	}
+	if len(m.RemovedNetworks) > 0 {
+		for iNdEx := len(m.RemovedNetworks) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.RemovedNetworks[iNdEx])
+			copy(dAtA[i:], m.RemovedNetworks[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.RemovedNetworks[iNdEx])))
+			i--
+			dAtA[i] = 0x12
+		}
+	}
+	if len(m.AddedNetworks) > 0 {
+		for iNdEx := len(m.AddedNetworks) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.AddedNetworks[iNdEx])
+			copy(dAtA[i:], m.AddedNetworks[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.AddedNetworks[iNdEx])))
+			i--
+			dAtA[i] = 0xa
+		}
 	}
 	return len(dAtA) - i, nil
 }
@@ -335,6 +495,23 @@ func (m *ReplicaUpdate) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.HasNetworkChanges {
+		i--
+		if m.HasNetworkChanges {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
+	}
+	if len(m.NetworkChanges) > 0 {
+		i -= len(m.NetworkChanges)
+		copy(dAtA[i:], m.NetworkChanges)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.NetworkChanges)))
+		i--
+		dAtA[i] = 0x2a
 	}
 	if m.Header != nil {
 		size, err := m.Header.MarshalToSizedBufferVT(dAtA[:i])
@@ -390,6 +567,9 @@ func (m *ReplicaRequest) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.AcceptsNetworkChanges {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -412,6 +592,34 @@ func (m *ReplicaReader) SizeVT() (n int) {
 			l = len(s)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.WorkerIndex != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.WorkerIndex))
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *NetworkChange) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if len(m.AddedNetworks) > 0 {
+		for _, s := range m.AddedNetworks {
+			l = len(s)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if len(m.RemovedNetworks) > 0 {
+		for _, s := range m.RemovedNetworks {
+			l = len(s)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if m.IsWorkerRemoved {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -439,6 +647,13 @@ func (m *ReplicaUpdate) SizeVT() (n int) {
 	if m.Header != nil {
 		l = m.Header.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	l = len(m.NetworkChanges)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.HasNetworkChanges {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -507,6 +722,26 @@ func (m *ReplicaRequest) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AcceptsNetworkChanges", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AcceptsNetworkChanges = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -634,6 +869,160 @@ func (m *ReplicaReader) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Networks = append(m.Networks, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WorkerIndex", wireType)
+			}
+			m.WorkerIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.WorkerIndex |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		default:
+			iNdEx = preIndex
+			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *NetworkChange) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return protohelpers.ErrIntOverflow
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: NetworkChange: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: NetworkChange: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AddedNetworks", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.AddedNetworks = append(m.AddedNetworks, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
+		case 2:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RemovedNetworks", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RemovedNetworks = append(m.RemovedNetworks, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsWorkerRemoved", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsWorkerRemoved = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -809,6 +1198,60 @@ func (m *ReplicaUpdate) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 5:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NetworkChanges", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.NetworkChanges = append(m.NetworkChanges[:0], dAtA[iNdEx:postIndex]...)
+			if m.NetworkChanges == nil {
+				m.NetworkChanges = []byte{}
+			}
+			iNdEx = postIndex
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasNetworkChanges", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasNetworkChanges = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -112,6 +112,7 @@ func (m *DirectoryRequest) CloneVT() *DirectoryRequest {
 	}
 	r := new(DirectoryRequest)
 	r.AcceptsTaskOwners = m.AcceptsTaskOwners
+	r.MinHeight = m.MinHeight
 	if rhs := m.Queries; rhs != nil {
 		tmpContainer := make([]*DirectoryQuery, len(rhs))
 		for k, v := range rhs {
@@ -358,6 +359,9 @@ func (this *DirectoryRequest) EqualVT(that *DirectoryRequest) bool {
 		}
 	}
 	if this.AcceptsTaskOwners != that.AcceptsTaskOwners {
+		return false
+	}
+	if this.MinHeight != that.MinHeight {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -734,6 +738,11 @@ func (m *DirectoryRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MinHeight != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MinHeight))
+		i--
+		dAtA[i] = 0x18
+	}
 	if m.AcceptsTaskOwners {
 		i--
 		if m.AcceptsTaskOwners {
@@ -1051,6 +1060,9 @@ func (m *DirectoryRequest) SizeVT() (n int) {
 	}
 	if m.AcceptsTaskOwners {
 		n += 2
+	}
+	if m.MinHeight != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MinHeight))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1787,6 +1799,25 @@ func (m *DirectoryRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.AcceptsTaskOwners = bool(v != 0)
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MinHeight", wireType)
+			}
+			m.MinHeight = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MinHeight |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -754,6 +754,8 @@ type WorkerResponse struct {
 	// start the cluster has confirmed. An agent that has no record of such a task must not start it.
 	StartedTaskIds []uint64         `protobuf:"varint,9,rep,packed,name=started_task_ids,json=startedTaskIds,proto3" json:"started_task_ids,omitempty"`
 	Directory      *DirectoryUpdate `protobuf:"bytes,12,opt,name=directory,proto3" json:"directory,omitempty"`
+	// A concentrator responds to a directory request also if the message has a heartbeat. Those of release 0.5.0 pass it to their manager.
+	AcceptsPollsWithHeartbeats bool `protobuf:"varint,13,opt,name=accepts_polls_with_heartbeats,json=acceptsPollsWithHeartbeats,proto3" json:"accepts_polls_with_heartbeats,omitempty"`
 	// If not zero, an operator waits for the worker to open an Exec stream to this manager, with this ID.
 	ExecOfferId   uint64             `protobuf:"fixed64,190,opt,name=exec_offer_id,json=execOfferId,proto3" json:"exec_offer_id,omitempty"`
 	SwarmView     *SwarmViewResponse `protobuf:"bytes,210,opt,name=swarm_view,json=swarmView,proto3" json:"swarm_view,omitempty"`
@@ -859,6 +861,13 @@ func (x *WorkerResponse) GetDirectory() *DirectoryUpdate {
 		return x.Directory
 	}
 	return nil
+}
+
+func (x *WorkerResponse) GetAcceptsPollsWithHeartbeats() bool {
+	if x != nil {
+		return x.AcceptsPollsWithHeartbeats
+	}
+	return false
 }
 
 func (x *WorkerResponse) GetExecOfferId() uint64 {
@@ -1460,7 +1469,7 @@ const file_internal_wire_workerpb_worker_proto_rawDesc = "" +
 	"\farchitecture\x18\a \x01(\tR\farchitecture\x12!\n" +
 	"\fis_displaced\x18\b \x01(\bR\visDisplacedB\n" +
 	"\n" +
-	"\b_runtime\"\xfc\x04\n" +
+	"\b_runtime\"\xbf\x05\n" +
 	"\x0eWorkerResponse\x128\n" +
 	"\theartbeat\x18\x01 \x01(\v2\x1a.quorate.v1.HeartbeatReplyR\theartbeat\x12I\n" +
 	"\x11assignment_update\x18\x02 \x01(\v2\x1c.quorate.v1.AssignmentUpdateR\x10assignmentUpdate\x12/\n" +
@@ -1471,7 +1480,8 @@ const file_internal_wire_workerpb_worker_proto_rawDesc = "" +
 	"\x05probe\x18\a \x01(\x06R\x05probe\x12,\n" +
 	"\x12is_duplicate_agent\x18\b \x01(\bR\x10isDuplicateAgent\x12(\n" +
 	"\x10started_task_ids\x18\t \x03(\x04R\x0estartedTaskIds\x129\n" +
-	"\tdirectory\x18\f \x01(\v2\x1b.quorate.v1.DirectoryUpdateR\tdirectory\x12#\n" +
+	"\tdirectory\x18\f \x01(\v2\x1b.quorate.v1.DirectoryUpdateR\tdirectory\x12A\n" +
+	"\x1daccepts_polls_with_heartbeats\x18\r \x01(\bR\x1aacceptsPollsWithHeartbeats\x12#\n" +
 	"\rexec_offer_id\x18\xbe\x01 \x01(\x06R\vexecOfferId\x12=\n" +
 	"\n" +
 	"swarm_view\x18\xd2\x01 \x01(\v2\x1d.quorate.v1.SwarmViewResponseR\tswarmView\"\xf4\x02\n" +

@@ -283,6 +283,7 @@ func (m *WorkerResponse) CloneVT() *WorkerResponse {
 	r.Probe = m.Probe
 	r.IsDuplicateAgent = m.IsDuplicateAgent
 	r.Directory = m.Directory.CloneVT()
+	r.AcceptsPollsWithHeartbeats = m.AcceptsPollsWithHeartbeats
 	r.ExecOfferId = m.ExecOfferId
 	r.SwarmView = m.SwarmView.CloneVT()
 	if rhs := m.Shares; rhs != nil {
@@ -870,6 +871,9 @@ func (this *WorkerResponse) EqualVT(that *WorkerResponse) bool {
 		}
 	}
 	if !this.Directory.EqualVT(that.Directory) {
+		return false
+	}
+	if this.AcceptsPollsWithHeartbeats != that.AcceptsPollsWithHeartbeats {
 		return false
 	}
 	if this.ExecOfferId != that.ExecOfferId {
@@ -1838,6 +1842,16 @@ func (m *WorkerResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xf1
 	}
+	if m.AcceptsPollsWithHeartbeats {
+		i--
+		if m.AcceptsPollsWithHeartbeats {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x68
+	}
 	if m.Directory != nil {
 		size, err := m.Directory.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -2720,6 +2734,9 @@ func (m *WorkerResponse) SizeVT() (n int) {
 	if m.Directory != nil {
 		l = m.Directory.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.AcceptsPollsWithHeartbeats {
+		n += 2
 	}
 	if m.ExecOfferId != 0 {
 		n += 10
@@ -5114,6 +5131,26 @@ func (m *WorkerResponse) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AcceptsPollsWithHeartbeats", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AcceptsPollsWithHeartbeats = bool(v != 0)
 		case 190:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ExecOfferId", wireType)

@@ -12,6 +12,8 @@ const staleDirectoryDelay = 3 * time.Second
 // sendReplicaUpdate withholds the directory from the workers of a concentrator, as sendWorkerResponse does from the others.
 func (o omissionFault) sendReplicaUpdate(s *stream, update *workerpb.ReplicaUpdate) {
 	if o.epoch.areAllPeersVoting() {
+		// The concentrator then needs the manager's permission for each poll.
+		update.HasNetworkChanges = false
 		for _, reader := range update.Readers {
 			reader.Reset()
 		}

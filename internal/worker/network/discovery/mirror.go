@@ -110,7 +110,7 @@ const (
 func (m *Mirror) CreateRequest() *workerpb.DirectoryRequest {
 	queries := make([]workerpb.DirectoryQuery, min(len(m.subscriptions), maxRequestQueries))
 	var absentQueries []*workerpb.DirectoryQuery
-	request := &workerpb.DirectoryRequest{AcceptsTaskOwners: true, Queries: make([]*workerpb.DirectoryQuery, 0, len(queries))}
+	request := &workerpb.DirectoryRequest{AcceptsTaskOwners: true, MinHeight: m.newest.Height, Queries: make([]*workerpb.DirectoryQuery, 0, len(queries))}
 	for index, selection := range OrderFairly(lo.Keys(m.subscriptions), mutable.Shuffle)[:len(queries)] {
 		held, query := m.subscriptions[selection], &queries[index]
 		query.Scope, query.Name = selection.Scope, selection.Name
