@@ -35,6 +35,27 @@ type templateKey struct {
 	hash      certificate.Hash
 }
 
+// writtenTemplates is the set of the templates that a snapshot has so far.
+type writtenTemplates struct {
+	keys map[templateKey]struct{}
+	// newest holds the last argument of addTemplate for each service index. It spares most tasks the lookup in keys.
+	newest []*store.Template
+}
+
+// addTemplate reports whether the set has lacked template.
+func (w *writtenTemplates) addTemplate(template *store.Template) (isNew bool) {
+	index := int(store.GetServiceIndex(template.ServiceID))
+	if index >= len(w.newest) {
+		w.newest = append(w.newest, make([]*store.Template, index+1-len(w.newest))...)
+	}
+	if w.newest[index] == template {
+		return false
+	}
+	previousCount := len(w.keys)
+	w.newest[index], w.keys[templateKey{template.ServiceID, template.Hash}] = template, struct{}{}
+	return len(w.keys) > previousCount
+}
+
 // Write writes everything that is not derived. Equal fleets give equal bytes.
 func Write(st *store.Store, writer *table.Writer) {
 	writer.WriteUint(formatVersion)
@@ -43,10 +64,11 @@ func Write(st *store.Store, writer *table.Writer) {
 	var records struct {
 		service store.ServiceRecords
 		slot    statepb.SlotRecord
+		worker  statepb.WorkerRecord
 		task    statepb.TaskRecord
 	}
 	writer.WriteUint(uint64(st.Services.Len()))
-	for _, s := range st.Services.Ascend(0) {
+	for s := range st.ListPrefetchedServices() {
 		writer.WriteMessage(records.service.Fill(s))
 		writer.WriteMessage(store.MakeHistoryRecord(s))
 		writer.WriteUint(uint64(s.Slots.Len()))
@@ -56,16 +78,16 @@ func Write(st *store.Store, writer *table.Writer) {
 		}
 	}
 
-	written := make(map[templateKey]bool, st.Services.Len())
+	written := writtenTemplates{keys: make(map[templateKey]struct{}, st.Services.Len())}
 	var templateRecord statepb.TemplateRecord
 	writer.WriteUint(uint64(st.Workers.Len()))
-	for _, w := range st.Workers.Ascend(0) {
-		writer.WriteMessage(store.MakeWorkerRecord(w))
+	for w := range st.ListPrefetchedWorkers() {
+		store.FillWorkerRecord(&records.worker, w)
+		writer.WriteMessage(&records.worker)
 		writer.WriteUint(uint64(w.Tasks.Len()))
 		for t := range w.Tasks.All() {
 			store.FillTaskRecord(&records.task, t)
-			if key := (templateKey{t.Template.ServiceID, t.Template.Hash}); !written[key] {
-				written[key] = true
+			if written.addTemplate(t.Template) {
 				templateRecord = statepb.TemplateRecord{ServiceName: t.Template.ServiceName, Global: t.Template.Global, Spec: t.Template.Encoded}
 				records.task.Template = &templateRecord
 			}

@@ -48,7 +48,14 @@ func (st *Store) LoadFleetRecord(record *statepb.FleetRecord) {
 
 // MakeWorkerRecord returns the record of w, without its tasks.
 func MakeWorkerRecord(w *Worker) *statepb.WorkerRecord {
-	return &statepb.WorkerRecord{
+	record := new(statepb.WorkerRecord)
+	FillWorkerRecord(record, w)
+	return record
+}
+
+// FillWorkerRecord overwrites record with w, without its tasks.
+func FillWorkerRecord(record *statepb.WorkerRecord, w *Worker) {
+	*record = statepb.WorkerRecord{
 		Index: w.Index, Spec: w.Spec, Availability: w.Availability, Down: w.Down, Evicted: w.Evicted, DrainCause: w.DrainCause,
 		ChangeCounter: w.ChangeCounter, ReviewCause: w.ReconcileCause, Relabeled: w.Relabeled, EvictionClockMs: w.EvictionClockMs,
 		LacksLease: w.LacksLease, LacksEngine: w.LacksEngine, HasDuplicateAgent: w.HasDuplicateAgent, AddressCursor: w.AddressCursor,
