@@ -21,8 +21,7 @@ import (
 // It returns the addresses of the advised chunks.
 func adviseHugePages() (addresses []uintptr) {
 	// The runtime would abort where this fails: under a limit on the address space or on committed memory.
-	probe, err := unix.Mmap(-1, 0, 2*hugePageHeapBytes, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS)
-	if err != nil || unix.Munmap(probe) != nil {
+	if !canMapMemory(2 * hugePageHeapBytes) {
 		return nil
 	}
 	// The runtime clears, and so touches, all of an allocation that overlaps used memory. Chunks limit that to a few MiB.
@@ -39,10 +38,24 @@ func adviseHugePages() (addresses []uintptr) {
 	return addresses
 }
 
+func canMapMemory(byteCount uint64) bool {
+	for range byteCount / probeBytes {
+		probe, err := unix.Mmap(-1, 0, probeBytes, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS)
+		if err != nil {
+			return false
+		}
+		// Unmapping a whole mapping cannot fail.
+		defer func() { _ = unix.Munmap(probe) }()
+	}
+	return true
+}
+
 // computePopulatedBytes returns the size of the heap to populate. After a collection that finds a much larger live heap,
 // the runtime's goal still results from the GOGC of the smaller one, until runTuningLoop lowers that.
-func computePopulatedBytes(heap heapSample) uint64 {
-	return min(heap.goalBytes, heap.liveBytes+heap.getMaxHeadroomBytes()) * populatedGoalPercent / 100
+func computePopulatedBytes(heap heapSample, history *heapHistory) uint64 {
+	history.record(heap)
+	goalBytes := min(heap.goalBytes, heap.liveBytes+history.computeHeadroomBytes())
+	return max(goalBytes*populatedGoalPercent/100, subtractOrZero(goalBytes, maxUnpopulatedBytes))
 }
 
 // populateHeap has the kernel back the chunks at addresses before the heap reaches them, up to a size that it reaches
@@ -51,9 +64,10 @@ func computePopulatedBytes(heap heapSample) uint64 {
 func populateHeap(ctx context.Context, addresses []uintptr) {
 	var populators errgroup.Group
 	populators.SetLimit(maxPopulators)
+	var history heapHistory
 	startedAt := time.Now()
 	for index := 0; index < len(addresses) && ctx.Err() == nil; {
-		if uint64(index+1)*hugePageChunkBytes > computePopulatedBytes(readHeap()) {
+		if uint64(index+1)*hugePageChunkBytes > computePopulatedBytes(readHeap(), &history) {
 			_ = wait.Sleep(ctx, min(max(time.Since(startedAt)/100, minPopulateInterval), gcTuningInterval))
 			continue
 		}
