@@ -44,6 +44,8 @@ type Client struct {
 	changed       chan struct{}
 	lastRequestID uint64
 	outbox        outbox
+	// concentrators is what the managers have listed in their greetings, for join tokens.
+	concentrators link.ConcentratorHints
 }
 
 // Dial starts to connect to the managers of config, and returns once their host names are resolved, the
@@ -58,13 +60,14 @@ func Dial(ctx context.Context, config Config, options ...Option) (*Client, error
 		return nil, err
 	}
 	c := &Client{
-		settings:     settings,
-		key:          config.Key,
-		configPath:   config.Path,
-		sendSignal:   wait.NewSignal(),
-		lookupSignal: wait.NewSignal(),
-		changed:      make(chan struct{}),
-		outbox:       outbox{inFlight: map[certificate.Hash]*Pending{}},
+		settings:      settings,
+		key:           config.Key,
+		configPath:    config.Path,
+		sendSignal:    wait.NewSignal(),
+		lookupSignal:  wait.NewSignal(),
+		changed:       make(chan struct{}),
+		outbox:        outbox{inFlight: map[certificate.Hash]*Pending{}},
+		concentrators: link.ConcentratorHints{},
 	}
 	c.ctx, c.cancel = context.WithCancelCause(context.WithoutCancel(ctx))
 	c.epoch = newEpoch(c.ctx, config.Trust)
@@ -72,13 +75,14 @@ func Dial(ctx context.Context, config Config, options ...Option) (*Client, error
 	c.goroutines.Go(c.runLookups)
 	c.goroutines.Go(func() {
 		link.Maintain(c.ctx, link.Config{
-			Network:   handshakeRecorder{c.network, c},
-			Channel:   transport.ChannelClient,
-			GetKey:    func() *certificate.PrivateKey { return c.key },
-			Trust:     config.Trust,
-			SaveTrust: c.enterEpoch,
-			Serve:     c.serveStream,
-			OnError:   c.recordDialError,
+			Network:         handshakeRecorder{c.network, c},
+			Channel:         transport.ChannelClient,
+			GetKey:          func() *certificate.PrivateKey { return c.key },
+			Trust:           config.Trust,
+			SaveTrust:       c.enterEpoch,
+			Serve:           c.serveStream,
+			OnError:         c.recordDialError,
+			OnConcentrators: c.recordConcentrators,
 		})
 	})
 	link.WaitForAddresses(ctx, c.network, config.Trust.Current().Set().Managers...)

@@ -24,6 +24,8 @@ type Config struct {
 	Trust *certificate.Trust
 	// Path is the file to which a client saves reconfigurations. LoadConfig sets it. If empty, they are kept in memory.
 	Path string
+	// Concentrators maps the address of a manager to those of its concentrators. Only ParseJoinToken sets it, for the worker that joins.
+	Concentrators map[string][]string
 }
 
 // configFile is the YAML form of Config.

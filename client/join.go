@@ -2,15 +2,18 @@ package client
 
 import (
 	"context"
+	"encoding/base64"
 	"fmt"
 	"strings"
 	"time"
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/internal/wire/link"
 )
 
-// joinTokenPrefix names the format of a token: the prefix, the private key, a dot and the trust chain.
+// joinTokenPrefix names the format of a token: the prefix, the private key, a dot and the trust chain. The encoded
+// link.ConcentratorHints precede the encoded chain, whose decoder ignores them.
 const joinTokenPrefix = "QUORATE1."
 
 // JoinTokenOptions describes a join token.
@@ -27,7 +30,7 @@ type JoinTokenOptions struct {
 }
 
 // CreateJoinToken registers a new token. The returned string is a secret: it holds the token's private key, which no
-// manager ever sees, and the trust chain. It is empty if the outcome is rejected or refused.
+// manager ever sees, the trust chain and the concentrators' addresses. It is empty if the outcome is rejected or refused.
 func (c *Client) CreateJoinToken(ctx context.Context, options JoinTokenOptions) (string, Outcome) {
 	if options.Lifetime <= 0 {
 		return "", newRefusedOutcome(fmt.Errorf("the token's lifetime is %s, expected a positive duration", options.Lifetime))
@@ -49,11 +52,20 @@ func (c *Client) CreateJoinToken(ctx context.Context, options JoinTokenOptions) 
 	if outcome.Status == StatusRejected || outcome.Status == StatusRefused {
 		return "", outcome
 	}
-	trust, _ := c.Trust().MarshalText() // Encoding a chain cannot fail.
-	return joinTokenPrefix + encodePrivateKey(key) + "." + string(trust), outcome
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	trust := c.epoch.trust
+	encoded := append(c.concentrators.Encode(trust.Current().Set().Managers), trust.Encode()...)
+	return joinTokenPrefix + encodePrivateKey(key) + "." + base64.RawURLEncoding.EncodeToString(encoded), outcome
 }
 
-// ParseJoinToken returns the key and the trust chain in token. It ignores white space, which a terminal or an email
+func (c *Client) recordConcentrators(managerAddress string, addresses []string) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.concentrators.Set(managerAddress, addresses)
+}
+
+// ParseJoinToken returns the key, the trust chain and the concentrators in token. It ignores white space, which a terminal or an email
 // may have added to so long a line.
 func ParseJoinToken(token string) (Config, error) {
 	token = strings.Join(strings.Fields(strings.TrimPrefix(token, "\ufeff")), "")
@@ -70,7 +82,8 @@ func ParseJoinToken(token string) (Config, error) {
 	if err := trust.UnmarshalText([]byte(trustText)); err != nil {
 		return Config{}, fmt.Errorf("invalid or truncated join token: %w", err)
 	}
-	return Config{Key: key, Trust: trust}, nil
+	encoded, _ := base64.RawURLEncoding.DecodeString(trustText) // UnmarshalText has decoded it.
+	return Config{Key: key, Trust: trust, Concentrators: link.DecodeConcentratorHints(encoded)}, nil
 }
 
 // JoinWorker is JoinWorkerWithKey without the proof that the caller holds the private key of spec.Key. From feature level 4,

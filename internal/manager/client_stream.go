@@ -15,6 +15,7 @@ import (
 	"github.com/quorate/quorate/internal/async/fairshare"
 	"github.com/quorate/quorate/internal/manager/requestgroup"
 	"github.com/quorate/quorate/internal/wire/link"
+	"github.com/quorate/quorate/internal/wire/streampb"
 	"github.com/quorate/quorate/internal/wire/transport"
 )
 
@@ -112,7 +113,13 @@ func (m *Manager) authorizeClient(key certificate.PublicKey) error {
 
 func (m *Manager) serveClient(ctx context.Context, stream *link.ServerStream) error {
 	status, key := m.replica.GetStatus(), stream.PeerKey()
-	if err := stream.Accept(status.Trust, status.Keys.Signing, func() error { return m.authorizeClient(key) }); err != nil {
+	if err := stream.Accept(status.Trust, status.Keys.Signing, func(_ *streampb.Hello, welcome *streampb.Welcome) error {
+		err := m.authorizeClient(key)
+		if err == nil {
+			welcome.ConcentratorAddresses = m.dispatcher.ListConcentratorAddresses()
+		}
+		return err
+	}); err != nil {
 		if reconfiguration := stream.GetReconfiguration(); reconfiguration != nil && m.authorizeSalvage(key) == nil {
 			// The managers that have stored the reconfiguration may all be lost.
 			return errors.Join(err, m.replica.AdoptReconfiguration(reconfiguration))

@@ -102,8 +102,9 @@ type Agent struct {
 	// background counts the goroutines that reconcile, that prepare or start a task, and that write a file.
 	background sync.WaitGroup
 	// trustFileMutex serializes the writes of the trust chain.
-	trustFileMutex   sync.Mutex
-	orderedStopsFile orderedStopsFile
+	trustFileMutex    sync.Mutex
+	orderedStopsFile  orderedStopsFile
+	concentratorsFile concentratorsFile
 	// directoryResponses is nil without Config.Endpoints.
 	directoryResponses chan directoryResponse
 	// assignmentBytes is the encoded size of the guard's assignment.
@@ -190,6 +191,7 @@ func New(config Config) (*Agent, error) {
 		orders: copyOrders{running: map[uint64]bool{}}, waitingTasks: map[driver.Identity]waitingTask{}, inventory: &inventory{},
 	}
 	agent.mover = agent.newMover()
+	agent.concentratorsFile.hints = loadConcentratorHints(config.DataDirectory)
 	agent.guard = guard.New(config.Key.Public(), config.Trust.Current())
 	agent.launcher.traits = config.Driver.GetTraits()
 	for index := range agent.peers {
@@ -246,9 +248,11 @@ func (a *Agent) Run(parent context.Context) error {
 			a.enterEpoch(ctx, trust)
 			return nil
 		},
-		Serve:          a.serveManager,
-		ListForwarders: a.listForwarders,
-		HasTasks:       len(records) > 0,
+		Serve:           a.serveManager,
+		ListForwarders:  a.listForwarders,
+		HasTasks:        len(records) > 0,
+		Concentrators:   a.concentratorsFile.hints,
+		OnConcentrators: a.recordConcentrators,
 		OnError: func(index int, err error) {
 			a.recordDialError(index, err)
 			a.checkKeyRefusals(ctx, index, err)

@@ -6,6 +6,9 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
+	"math"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"sync"
@@ -99,9 +102,9 @@ func (a *Agent) runUntilSuccession(ctx context.Context) (successor *certificate.
 	group.Go(func() {
 		defer cancel()
 		// A worker with a lease does not ask, so a succession cannot take workers from a cluster that still commits.
-		for successor == nil && wait.Sleep(ctx, addJitter(successionInterval)) == nil {
+		for round := rand.N(math.MaxInt16); successor == nil && wait.Sleep(ctx, addJitter(successionInterval)) == nil; round++ {
 			if a.saveRevocations(); !a.hasLease() {
-				successor = a.findSuccessor(ctx)
+				successor = a.findSuccessor(ctx, round)
 			}
 		}
 	})
@@ -119,11 +122,15 @@ func (a *Agent) hasLease() bool {
 }
 
 // findSuccessor asks at each manager's address. A succession certifies itself, so it does not matter who responds.
-func (a *Agent) findSuccessor(ctx context.Context) *certificate.Trust {
+// A manager with concentrators cannot take a handshake of each worker in every round, so each of those adds a round between two requests.
+func (a *Agent) findSuccessor(ctx context.Context, round int) *certificate.Trust {
 	a.mutex.Lock()
-	trust := a.trust
+	trust, hints := a.trust, maps.Clone(a.concentratorsFile.hints)
 	a.mutex.Unlock()
 	for _, manager := range trust.Current().Set().Managers {
+		if round%(1+len(hints[manager.Address])) != 0 {
+			continue
+		}
 		if succession, err := a.fetchSuccession(ctx, manager.Address); err == nil {
 			successor, err := a.revocations.verifySuccession(a.config.DataDirectory, trust, succession)
 			if err == nil {

@@ -63,6 +63,9 @@ func JoinWorker(ctx context.Context, directory, token string, spec *api.WorkerSp
 				return err
 			}
 		}
+		if err := worker.SaveConcentratorHints(directory, identity.Trust, joiner.Concentrators); err != nil {
+			return err
+		}
 		publicKey := identity.Key.Public()
 		spec = spec.CloneVT()
 		// The first tasks are placed in the block of the join, before the agent can state its architecture.

@@ -61,7 +61,7 @@ func (d *Dispatcher) ServeConcentrator(ctx context.Context, connection transport
 			served.interceptor = d.config.InterceptStream(stream)
 			worker.stream = served.interceptor
 		}
-		welcome := &streampb.Welcome{ConcentratorAddresses: d.listConcentratorAddresses()}
+		welcome := &streampb.Welcome{ConcentratorAddresses: d.ListConcentratorAddresses()}
 		if len(opening.ChannelBinding) > 0 {
 			welcome.KeyBinding = link.SignKeyBinding(status.Trust.Current(), status.Keys.Signing, opening.ChannelBinding)
 		}
@@ -74,8 +74,8 @@ func (d *Dispatcher) ServeConcentrator(ctx context.Context, connection transport
 	return trunk.New(connection, d.resources.trunkBytes).Run(ctx, &trunk.Manager{Accept: accept, SignHandshake: signHandshake})
 }
 
-// listConcentratorAddresses returns none below feature level 5, whose reports cannot say that a manager is degraded.
-func (d *Dispatcher) listConcentratorAddresses() []string {
+// ListConcentratorAddresses returns none below feature level 5, whose reports cannot say that a manager is degraded.
+func (d *Dispatcher) ListConcentratorAddresses() []string {
 	if !d.canUseConcentrators() {
 		return nil
 	}
@@ -92,7 +92,7 @@ func (d *Dispatcher) referToConcentrators(key certificate.PublicKey, hello *stre
 	if !hello.SupportsConcentrators || !d.canUseConcentrators() {
 		return nil
 	}
-	welcome.ConcentratorAddresses = d.listConcentratorAddresses()
+	welcome.ConcentratorAddresses = d.ListConcentratorAddresses()
 	if hello.HasTriedConcentrators {
 		if d.directStreamCount.Load() < maxFallbackStreams {
 			return nil

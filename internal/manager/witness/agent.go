@@ -36,6 +36,8 @@ type agentObservation struct {
 	suspendedUntil       time.Time
 	unresponsiveManagers uint32
 	hasLateReply         bool
+	// lateHeartbeatsAt holds the arrivals of the last two heartbeats that were late, the newer one first.
+	lateHeartbeatsAt [2]time.Time
 	// hasUnreadyRun is from the last heartbeat.
 	hasUnreadyRun bool
 	// leaseLostAt is the time of the first of the consecutive heartbeats that report no lease.
@@ -107,6 +109,7 @@ func (w *Witness) RecordHeartbeat(key certificate.PublicKey, instanceID uint64, 
 	if permitsLease(o.unresponsiveManagers) {
 		o.leaseLostAt = now
 	}
+	w.recordHeartbeatGap(o, now)
 	o.lastSeenAt, o.suspendedUntil, o.unresponsiveManagers = now, time.Time{}, heartbeat.GetUnresponsiveManagers()
 	o.hasUnreadyRun = heartbeat.GetHasUnreadyRun()
 	o.condition.LacksEngine, o.problem = heartbeat.GetLacksEngine(), spec.NormalizeProblem(heartbeat.GetProblem())

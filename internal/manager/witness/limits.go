@@ -44,6 +44,10 @@ const (
 	minLateWorkers            = 2
 	lateWorkerDivisor         = 8
 	lateGroupHeartbeatTimeout = time.Minute
+	// A heartbeat is late if it arrives lateHeartbeatGap after the previous one. Two of those within overloadedWorkerTimeout
+	// show that the worker itself is overloaded, and make that its heartbeat timeout.
+	lateHeartbeatGap        = streampb.HeartbeatInterval + lateReplyDelay
+	overloadedWorkerTimeout = 30 * time.Second
 
 	// agentTakeoverDelay is how long an agent must have sent no heartbeat before another may use its key.
 	agentTakeoverDelay = streampb.LeaseDuration + streampb.HeartbeatInterval

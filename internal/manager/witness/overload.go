@@ -35,3 +35,23 @@ func (o *overload) getHeartbeatTimeout(observed *observation, now time.Time) tim
 	}
 	return streampb.HeartbeatTimeout
 }
+
+// A worker that lacks CPU time or loses packets sends its heartbeats late again and again, while a restart, a pause or a partition
+// delays only one. Such a worker is alive, although its lease may keep expiring between two heartbeats.
+
+// recordHeartbeatGap precedes the update of observed for a heartbeat. It ignores a gap that this manager or its trunk may have caused.
+func (w *Witness) recordHeartbeatGap(observed *observation, now time.Time) {
+	wasListening := observed.suspendedUntil.IsZero() && !observed.lastSeenAt.Before(w.graceStartedAt) && now.Sub(w.scannedAt) <= maxScanGap
+	if wasListening && now.Sub(observed.lastSeenAt) >= lateHeartbeatGap {
+		observed.lateHeartbeatsAt = [2]time.Time{now, observed.lateHeartbeatsAt[0]}
+	}
+}
+
+// isUnresponsive reports whether a worker that has been observed for observedAge has exceeded timeout, or the timeouts of an overloaded one.
+func (o *observation) isUnresponsive(timeout, observedAge time.Duration, now time.Time) bool {
+	silenceTimeout, leaseTimeout := timeout, timeout
+	if earlierAt := o.lateHeartbeatsAt[1]; !earlierAt.IsZero() && o.lastSeenAt.Sub(earlierAt) < overloadedWorkerTimeout {
+		silenceTimeout, leaseTimeout = max(timeout, overloadedWorkerTimeout), overloadHeartbeatTimeout
+	}
+	return min(observedAge, now.Sub(o.lastSeenAt)) >= silenceTimeout || min(observedAge, now.Sub(o.reachedQuorumAt)) >= leaseTimeout
+}

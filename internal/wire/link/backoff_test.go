@@ -2,6 +2,7 @@ package link_test
 
 import (
 	"context"
+	"fmt"
 	"net"
 	"os"
 	"slices"
@@ -34,7 +35,7 @@ func (n *failingNetwork) Dial(_ context.Context, address string, _ transport.Cha
 	return nil, n.dialErrors[n.dialCounts[address]%len(n.dialErrors)]
 }
 
-func TestOnlyWorkersOfAnOverloadedServerBackOffBeyondASecond(t *testing.T) {
+func TestOnlyWorkersOfAnOverloadedServerBackOffBeyondTenSeconds(t *testing.T) {
 	dropped, timeout := transport.ErrHandshakeDropped, &net.OpError{Op: "dial", Err: os.ErrDeadlineExceeded}
 	for name, test := range map[string]struct {
 		channel                transport.Channel
@@ -43,9 +44,10 @@ func TestOnlyWorkersOfAnOverloadedServerBackOffBeyondASecond(t *testing.T) {
 	}{
 		"new worker of an overloaded server":              {transport.ChannelWorker, []error{dropped}, 20, 40},
 		"worker of a stopped server":                      {transport.ChannelWorker, []error{syscall.ECONNREFUSED}, 0.5, 1},
-		"worker of an unreachable server":                 {transport.ChannelWorker, []error{timeout}, 0.5, 1},
+		"new worker of an unreachable server":             {transport.ChannelWorker, []error{timeout}, 5, 10},
+		"new worker of a frozen server":                   {transport.ChannelWorker, []error{fmt.Errorf("%w: %w", dropped, context.DeadlineExceeded)}, 5, 10},
 		"new worker of a server with a full link":         {transport.ChannelWorker, []error{timeout, dropped, timeout, timeout}, 20, 40},
-		"worker of a server that stops after an overload": {transport.ChannelWorker, append([]error{timeout, dropped, syscall.ECONNREFUSED}, slices.Repeat([]error{timeout}, 1000)...), 0.5, 1},
+		"worker of a server that stops after an overload": {transport.ChannelWorker, append([]error{timeout, dropped, syscall.ECONNREFUSED}, slices.Repeat([]error{timeout}, 1000)...), 5, 10},
 		"client of an overloaded server":                  {transport.ChannelClient, []error{dropped}, 0.5, 1},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -22,22 +22,34 @@ type concentratorList struct {
 	// untried holds those of addresses that the next dials use, from its end.
 	addresses, untried []string
 	failedDials        *rate.Limiter
+	// areHints is set while addresses is from Config.Concentrators, and isBypassed if the last stream has used another path.
+	areHints, isBypassed bool
 	// stopRebalancing, unless nil, ends the goroutine of startRebalancing. It returns the address for which that has closed the connection, or "".
 	stopRebalancing func() string
 }
 
 // newConcentratorList returns nil unless channel is that of workers.
-func newConcentratorList(channel transport.Channel) *concentratorList {
+func newConcentratorList(channel transport.Channel, hints []string) *concentratorList {
 	if channel != transport.ChannelWorker {
 		return nil
 	}
-	return &concentratorList{failedDials: rate.NewLimiter(rate.Every(failedDialInterval), MaxConcentrators)}
+	l := &concentratorList{failedDials: rate.NewLimiter(rate.Every(failedDialInterval), MaxConcentrators)}
+	l.setAddresses(hints)
+	l.areHints = l.hasAddresses()
+	return l
+}
+
+// selectHints returns the argument of Config.OnConcentrators for a Welcome with addresses. l may be nil.
+func (l *concentratorList) selectHints(addresses []string) []string {
+	if l != nil && l.isBypassed {
+		return nil
+	}
+	return addresses
 }
 
 // setAddresses ignores the addresses beyond the limits.
 func (l *concentratorList) setAddresses(addresses []string) {
-	addresses = slices.DeleteFunc(slices.Clone(addresses[:min(len(addresses), MaxConcentrators)]),
-		func(address string) bool { return len(address) > MaxAddressBytes })
+	addresses, l.areHints = limitAddresses(addresses), false
 	if !slices.Equal(addresses, l.addresses) {
 		l.addresses = addresses
 		l.startRound("")
@@ -50,8 +62,10 @@ func (l *concentratorList) startRound(excluded string) {
 	rand.Shuffle(len(l.untried), func(first, second int) { l.untried[first], l.untried[second] = l.untried[second], l.untried[first] })
 }
 
-// hasAddresses and canDial accept a nil list.
+// hasAddresses, hasHints and canDial accept a nil list.
 func (l *concentratorList) hasAddresses() bool { return l != nil && len(l.addresses) > 0 }
+
+func (l *concentratorList) hasHints() bool { return l != nil && l.areHints }
 
 func (l *concentratorList) canDial() bool {
 	return l != nil && len(l.untried) > 0 && l.failedDials.Tokens() >= 1

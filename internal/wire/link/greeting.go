@@ -134,6 +134,8 @@ type greeting struct {
 	// concentrators, if set, receives the addresses in the Welcome.
 	concentrators         *concentratorList
 	hasTriedConcentrators bool
+	// listedAddresses, if set, receives them too, also on a client's stream.
+	listedAddresses *[]string
 }
 
 // checkReconfigurations returns a *ReconfigurationError if reconfigurations extend trust, and nil if they add nothing.
@@ -167,6 +169,9 @@ func (g greeting) greetManager(ctx context.Context, stream transport.Stream, che
 	}
 	if err := checkKey(welcome); err != nil {
 		return err
+	}
+	if g.listedAddresses != nil {
+		*g.listedAddresses = welcome.ConcentratorAddresses
 	}
 	if g.concentrators != nil {
 		g.concentrators.setAddresses(welcome.ConcentratorAddresses)

@@ -12,6 +12,11 @@ const (
 	// those it dials the manager itself. With the 3.5 s in which it detects a silent concentrator, that is within the heartbeat timeout.
 	pathDelay          = time.Second
 	fallbackPathDelays = 2
+	// startPathDelay replaces pathDelay in a starting fleet. It is the longest wait in a concentrator's queue.
+	startPathDelay = 3 * time.Second
+	// maxFallbackBackoff bounds the time between a worker's attempts on a fallback path. A manager that starts without its
+	// concentrators waits that long for a worker before the heartbeat timeout begins.
+	maxFallbackBackoff = MaxTrunkOutage
 	// greetingTimeout bounds the wait for Hello and for Welcome.
 	greetingTimeout = 5 * time.Second
 	// minBackoff and maxBackoff bound the delay before a reconnection. A stream that lasts maxBackoff resets it.
@@ -22,6 +27,8 @@ const (
 	// These bound that delay until a worker's first stream. At the upper one, 100,000 workers make about 3,000 dials a second.
 	minFirstDialBackoff = 4 * time.Second
 	maxFirstDialBackoff = 40 * time.Second
+	// maxTimeoutBackoff replaces the upper one if the server may be frozen or unreachable. With concentrators, maxOverloadBackoff does.
+	maxTimeoutBackoff = 10 * time.Second
 	// epochEndTimeout is how long a dialer that knows of a reconfiguration waits for a survivor's streampb.EpochEnd
 	// before it redials.
 	epochEndTimeout = 250 * time.Millisecond

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"net"
 	"sync"
 	"time"
 
@@ -38,6 +37,11 @@ type Config struct {
 	ListForwarders func(target int) []int
 	// HasTasks gives a restarted worker the short backoff of one that has had a stream, because the longer one would get it evicted.
 	HasTasks bool
+	// Concentrators holds what OnConcentrators or a join token has said. Maintain reads it only at its start. Optional.
+	Concentrators ConcentratorHints
+	// OnConcentrators reports, after each accepted greeting, the concentrators that a starting worker should dial instead of the manager
+	// at managerAddress. There are none if the dialer is a worker, and has needed another path. Optional.
+	OnConcentrators func(managerAddress string, addresses []string)
 }
 
 // Maintain keeps one stream open to each manager of the current set. It returns after ctx has ended and every
@@ -46,9 +50,17 @@ func Maintain(ctx context.Context, config Config) {
 	if config.OnError == nil {
 		config.OnError = func(int, error) {}
 	}
+	if config.OnConcentrators == nil {
+		config.OnConcentrators = func(string, []string) {}
+	}
+	firstStream, recordStream := context.WithCancel(context.Background())
+	defer recordStream()
 	var dialers [certificate.ManagerCount]dialer
-	for index := range dialers {
-		dialers[index] = dialer{config: &config, index: index, hasConnected: config.HasTasks, concentrators: newConcentratorList(config.Channel)}
+	for index, manager := range config.Trust.Current().Set().Managers {
+		dialers[index] = dialer{
+			config: &config, index: index, address: manager.Address, hasConnected: config.HasTasks, firstStream: firstStream, recordStream: recordStream,
+			concentrators: newConcentratorList(config.Channel, config.Concentrators[manager.Address]),
+		}
 	}
 	for trust := config.Trust; ; {
 		if trust = maintainEpoch(ctx, &dialers, trust); trust == nil || !saveTrust(ctx, &config, trust) {
@@ -106,9 +118,12 @@ type dialer struct {
 	key        *certificate.PrivateKey
 	// expiryTimer closes a connection that has outlived the epoch of its TLS handshake.
 	expiryTimer *time.Timer
-	// unreachableSince is zero, or the start of the failed dials since the last of forwardCount forwarded ones.
-	unreachableSince time.Time
-	forwardCount     int
+	outage      outage
+	// forwardCount is the number of dials through a forwarder.
+	forwardCount int
+	// firstStream ends when any of the dialers calls recordStream.
+	firstStream  context.Context
+	recordStream context.CancelFunc
 	// hasConnected is set by the first stream, or by Config.HasTasks.
 	hasConnected bool
 	// isServerOverloaded is what limitBackoff has concluded from the last dial.
@@ -141,6 +156,7 @@ func (d *dialer) maintainStream(ctx context.Context, trust *certificate.Trust, e
 		if err == nil {
 			openedAt := time.Now()
 			d.hasConnected = true
+			d.recordStream()
 			if end := d.serveStream(ctx, trust.Current()); end != nil {
 				if ctx.Err() == nil {
 					err = checkReconfigurations(trust, end.Reconfigurations)
@@ -160,37 +176,17 @@ func (d *dialer) maintainStream(ctx context.Context, trust *certificate.Trust, e
 		if !isRestarting {
 			d.closeConnection()
 		}
-		if !sleepWithJitter(ctx, backoff) {
+		if !d.sleepBeforeDial(ctx, backoff) {
 			d.closeConnection()
 			return
 		}
 	}
 }
 
-// limitBackoff allows a longer delay for a worker whose server is overloaded, because the rest of the fleet is dialing it too.
-// A server that is down or unreachable has no work from the dials, and must get its workers back soon after its return.
-//
-// A timeout of the TCP connection does not tell the two apart, because the dials can fill the server's link. Until the first stream,
-// it therefore keeps the conclusion of the previous dial.
-func (d *dialer) limitBackoff(backoff time.Duration, dialError error) time.Duration {
-	networkError, isNetworkError := errors.AsType[net.Error](dialError)
-	d.isServerOverloaded = errors.Is(dialError, transport.ErrHandshakeDropped) || errors.Is(dialError, errGreetingTimeout) ||
-		d.isServerOverloaded && !d.hasConnected && isNetworkError && networkError.Timeout()
-	switch {
-	case d.config.Channel != transport.ChannelWorker || !d.isServerOverloaded:
-		return min(backoff, maxBackoff)
-	case d.hasConnected:
-		return min(backoff, maxOverloadBackoff)
-	default:
-		// Such workers know no concentrator yet, so they all dial the manager itself.
-		return min(max(backoff, minFirstDialBackoff), maxFirstDialBackoff)
-	}
-}
-
 func (d *dialer) reportError(ctx context.Context, err error, endEpoch context.CancelCauseFunc) {
 	if reconfiguration, ok := errors.AsType[*ReconfigurationError](err); ok {
 		endEpoch(reconfiguration)
-	} else if err != nil && ctx.Err() == nil {
+	} else if err != nil && ctx.Err() == nil && !errors.Is(err, errNoPathDue) {
 		d.config.OnError(d.index, err)
 	}
 }
@@ -198,11 +194,18 @@ func (d *dialer) reportError(ctx context.Context, err error, endEpoch context.Ca
 // openStream greets the manager on the kept connection, or on a new one.
 func (d *dialer) openStream(ctx context.Context, trust *certificate.Trust) (err error) {
 	managers, sent := trust.Current(), greeting{trust: trust, supportsRebinding: true, concentrators: d.concentrators}
+	var addresses []string
+	sent.listedAddresses = &addresses
+	defer func() {
+		if err == nil {
+			d.config.OnConcentrators(d.address, d.concentrators.selectHints(addresses))
+		}
+	}()
 	if d.connection == nil {
 		manager := managers.Set().Managers[d.index]
 		if d.concentrators != nil && d.address != manager.Address {
 			// The concentrators belong to the manager that this one has replaced.
-			d.concentrators.setAddresses(nil)
+			d.concentrators, d.outage = newConcentratorList(d.config.Channel, nil), outage{}
 		}
 		d.address, d.key = manager.Address, d.config.GetKey()
 		d.connection, err = d.dialAnyPath(ctx, sent)

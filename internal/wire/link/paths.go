@@ -14,12 +14,25 @@ import (
 // A worker has several paths to a manager: its concentrators, its own address, and the forwarders. A path that drops packets fails
 // only after dialTimeout, which is half of the heartbeat timeout, so the handshakes of a search overlap. The greetings do not,
 // because a manager closes a worker's stream when it accepts a newer one.
+//
+// The manager's address and the forwarders are fallbacks for a few workers, and share the manager's link with the trunks. If they
+// all failed at the rate at which a fleet dials, that link would carry nothing else, so their attempts have a fallbackBackoff.
+
+// errNoPathDue is the result of a search that has had nothing to dial yet.
+var errNoPathDue = errors.New("no path to the manager is due")
+
+// outage is the state of the searches since the manager last responded. The zero value precedes the first.
+type outage struct {
+	startedAt          time.Time
+	direct, forwarding fallbackBackoff
+}
 
 // handshake is the outcome of the TLS handshake on one path.
 type handshake struct {
 	// concentrator is the path's address, or empty if the path is direct or forwarded.
 	concentrator string
 	isForwarded  bool
+	startedAt    time.Time
 	stream       transport.Stream
 	err          error
 }
@@ -35,8 +48,12 @@ type pathSearch struct {
 	handshakes chan handshake
 	running    sync.WaitGroup
 	// pendingCount is the number of handshakes that have not been received from the channel.
-	pendingCount                                   int
-	hasDialedManager, hasAskedForwarder, hasWaited bool
+	pendingCount                        int
+	hasDialedManager, hasAskedForwarder bool
+	// hasWaited is set once the search dials no further concentrator.
+	hasWaited bool
+	// err is the failure of the manager's own address, or otherwise of the last concentrator.
+	err error
 }
 
 // dialAnyPath opens a connection to the manager at d.index.
@@ -49,54 +66,82 @@ func (d *dialer) dialAnyPath(ctx context.Context, sent greeting) (transport.Stre
 }
 
 // searchPaths dials one concentrator after the other, each when the previous one has failed or taken a path delay. It dials the
-// manager when they are used up, or after fallbackPathDelays. If every path fails, the error is that of the manager's own address.
-func (d *dialer) searchPaths(ctx context.Context, sent greeting) (_ transport.Stream, directErr error) {
-	s := &pathSearch{dialer: d, sent: sent, manager: sent.trust.Current().Set().Managers[d.index], epochDone: ctx.Done(), handshakes: make(chan handshake)}
+// manager when they are used up, or the outage has lasted fallbackPathDelays. From then on, a search waits for only one concentrator.
+func (d *dialer) searchPaths(ctx context.Context, sent greeting) (transport.Stream, error) {
+	s := &pathSearch{
+		dialer: d, sent: sent, manager: sent.trust.Current().Set().Managers[d.index], epochDone: ctx.Done(), handshakes: make(chan handshake), err: errNoPathDue,
+	}
 	dialCtx, cancel := context.WithCancel(ctx)
 	defer s.running.Wait()
 	defer cancel()
-	if d.unreachableSince.IsZero() {
-		d.unreachableSince = time.Now()
+	if d.outage.startedAt.IsZero() {
+		d.outage.startedAt = time.Now()
 	}
-	ticker := time.NewTicker(d.getPathDelay())
+	delay := d.getPathDelay()
+	ticker := time.NewTicker(delay)
 	defer ticker.Stop()
-	s.startNextPath(dialCtx)
-	for tickCount := 0; s.pendingCount > 0 || s.startForwardedPath(dialCtx); {
+	for s.startNextPath(dialCtx); s.pendingCount > 0 || s.startForwardedPath(dialCtx); {
 		select {
 		case <-ctx.Done():
 			return nil, ctx.Err()
 		case <-ticker.C:
-			tickCount++
-			s.hasWaited = tickCount >= fallbackPathDelays
+			s.hasWaited = s.hasWaited || time.Since(d.outage.startedAt) >= fallbackPathDelays*delay
 			s.startNextPath(dialCtx)
 			s.startForwardedPath(dialCtx)
 		case path := <-s.handshakes:
 			s.pendingCount--
+			wereKnown := s.concentrators.hasAddresses()
 			err := s.greetOnPath(ctx, path)
-			if hasReachedManager(err) {
-				d.unreachableSince = time.Time{}
-				// A manager without room for the worker refers it to the concentrators, whose handshakes may yet complete.
-				if !errors.Is(err, errReferred) || s.pendingCount == 0 {
-					s.finishSearch(ctx, path, err)
-					return keepIfAccepted(path.stream, err)
-				}
+			isRefusedFallback := errors.Is(err, errReferred) && wereKnown
+			if hasReachedManager(err) && !isRefusedFallback {
+				d.outage = outage{}
+			} else {
+				s.recordFailure(path, err)
 			}
-			if path.concentrator == "" && !path.isForwarded {
-				directErr = err
+			// A manager without room for the worker refers it to the concentrators, whose handshakes may yet complete.
+			if hasReachedManager(err) && (!isRefusedFallback || s.pendingCount == 0) {
+				s.finishSearch(ctx, path, err)
+				return keepIfAccepted(path.stream, err)
 			}
 			s.startNextPath(dialCtx)
 		}
 	}
-	s.finishSearch(ctx, handshake{}, directErr)
-	return nil, directErr
+	s.finishSearch(ctx, handshake{}, s.err)
+	return nil, s.err
 }
 
 // getPathDelay lets the handshakes of a starting fleet overlap less, because further ones would only add to an overload.
 func (d *dialer) getPathDelay() time.Duration {
-	if d.isServerOverloaded && !d.hasConnected {
-		return dialTimeout
+	if d.concentrators.hasHints() || d.isServerOverloaded && !d.hasConnected {
+		return startPathDelay
 	}
 	return pathDelay
+}
+
+// recordFailure updates the backoffs after the handshake or the greeting on path has failed with err.
+func (s *pathSearch) recordFailure(path handshake, err error) {
+	switch {
+	case path.isForwarded:
+		if errors.Is(err, errReferred) {
+			s.err = err
+		}
+	case path.concentrator == "":
+		s.outage.direct.recordAttempt(0)
+		s.err = err
+	default:
+		if !s.hasDialedManager || errors.Is(s.err, errNoPathDue) {
+			s.err = fmt.Errorf("concentrator %s: %w", QuoteRemoteText(path.concentrator), err)
+		}
+		if time.Since(path.startedAt) < pathDelay {
+			return
+		}
+		s.hasWaited = true
+		// A concentrator that accepts the connection of a starting agent, and then is slow, probably has the whole fleet in its queue.
+		if s.concentrators.areHints && isHandshakeDropped(err) {
+			s.outage.direct.postponeFirstAttempt()
+			s.outage.forwarding.postponeFirstAttempt()
+		}
+	}
 }
 
 // startNextPath does nothing once the manager's own address has been dialed.
@@ -108,7 +153,9 @@ func (s *pathSearch) startNextPath(ctx context.Context) {
 		s.startHandshake(ctx, handshake{concentrator: address}, func(ctx context.Context) (transport.Stream, error) {
 			return s.dialConcentrator(ctx, address)
 		})
-	default:
+	case s.pendingCount > 0 && !s.hasWaited && s.concentrators.hasHints():
+	// The manager has had room for the workers that bypass its concentrators.
+	case !s.concentrators.hasAddresses() || s.concentrators.isBypassed || s.outage.direct.isDue():
 		s.hasDialedManager = true
 		s.startHandshake(ctx, handshake{}, func(ctx context.Context) (transport.Stream, error) {
 			return s.config.Network.Dial(ctx, s.manager.Address, s.config.Channel, s.key)
@@ -116,9 +163,9 @@ func (s *pathSearch) startNextPath(ctx context.Context) {
 	}
 }
 
-// startForwardedPath reports whether it has asked a forwarder, which it does after each forwardDelay without the manager, and once in a search.
+// startForwardedPath reports whether it has asked a forwarder, which it does after forwardDelay without the manager, and once in a search.
 func (s *pathSearch) startForwardedPath(ctx context.Context) bool {
-	if s.config.ListForwarders == nil || s.hasAskedForwarder || s.unreachableSince.IsZero() || time.Since(s.unreachableSince) < forwardDelay {
+	if s.config.ListForwarders == nil || s.hasAskedForwarder || time.Since(s.outage.startedAt) < forwardDelay || !s.outage.forwarding.isDue() {
 		return false
 	}
 	forwarders := s.config.ListForwarders(s.index)
@@ -126,7 +173,8 @@ func (s *pathSearch) startForwardedPath(ctx context.Context) bool {
 		return false
 	}
 	// The forwarders take turns, since one may be faulty or lack a path too.
-	s.unreachableSince, s.forwardCount, s.hasAskedForwarder = time.Now(), s.forwardCount+1, true
+	s.forwardCount, s.hasAskedForwarder = s.forwardCount+1, true
+	s.outage.forwarding.recordAttempt(forwardDelay)
 	forwarder := forwarders[s.forwardCount%len(forwarders)]
 	s.startHandshake(ctx, handshake{isForwarded: true}, func(ctx context.Context) (transport.Stream, error) {
 		return s.dialForwarded(ctx, s.epochDone, s.sent.trust, forwarder)
@@ -136,6 +184,7 @@ func (s *pathSearch) startForwardedPath(ctx context.Context) bool {
 
 func (s *pathSearch) startHandshake(ctx context.Context, path handshake, dial func(context.Context) (transport.Stream, error)) {
 	s.pendingCount++
+	path.startedAt = time.Now()
 	s.running.Go(func() {
 		dialCtx, cancel := context.WithTimeout(ctx, dialTimeout)
 		defer cancel()
@@ -169,6 +218,9 @@ func (s *pathSearch) greetOnPath(ctx context.Context, path handshake) error {
 
 // finishSearch prepares the concentrators for the next search, after the greeting on path has ended with err.
 func (s *pathSearch) finishSearch(ctx context.Context, path handshake, err error) {
+	if s.concentrators != nil && err == nil {
+		s.concentrators.isBypassed = path.concentrator == ""
+	}
 	if !s.concentrators.hasAddresses() {
 		return
 	}

@@ -145,13 +145,13 @@ func ServeEpochs(connection transport.Stream, serve func(*ServerStream) error) e
 	}
 }
 
-// Accept is the function Accept for a manager whose key in the current set of trust is key.
-func (s *ServerStream) Accept(trust *certificate.Trust, key *certificate.PrivateKey, authorize func() error) error {
-	return s.AcceptWith(trust, func(_ *streampb.Hello, welcome *streampb.Welcome) error {
+// Accept is AcceptWith for a manager whose key in the current set of trust is key.
+func (s *ServerStream) Accept(trust *certificate.Trust, key *certificate.PrivateKey, decide DecideFunc) error {
+	return s.AcceptWith(trust, func(hello *streampb.Hello, welcome *streampb.Welcome) error {
 		if err := s.BindKey(trust.Current(), key, welcome); err != nil {
 			return err
 		}
-		return authorize()
+		return decide(hello, welcome)
 	})
 }
 

@@ -72,7 +72,7 @@ func (f *rebindFixture) startManager(index int, epoch *linktest.Epoch) {
 		_ = link.ServeEpochs(connection, func(stream *link.ServerStream) error {
 			var current *linktest.Epoch
 			f.update(func() { current = f.epochs[index] })
-			if err := stream.Accept(current.Trust, current.SigningKeys[index], func() error { return nil }); err != nil {
+			if err := stream.Accept(current.Trust, current.SigningKeys[index], func(*streampb.Hello, *streampb.Welcome) error { return nil }); err != nil {
 				return err
 			}
 			f.update(func() { f.streams[index] = stream })

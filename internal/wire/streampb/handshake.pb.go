@@ -404,6 +404,105 @@ func (x *ForwardChunk) GetData() []byte {
 	return nil
 }
 
+// ConcentratorHints is what a worker's data directory and a join token hold of Welcome.concentrator_addresses. In a token, it shares
+// one encoding with the TrustChain, so the two have no field number in common.
+type ConcentratorHints struct {
+	state         protoimpl.MessageState  `protogen:"open.v1"`
+	Managers      []*ManagerConcentrators `protobuf:"bytes,100,rep,name=managers,proto3" json:"managers,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ConcentratorHints) Reset() {
+	*x = ConcentratorHints{}
+	mi := &file_internal_wire_streampb_handshake_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ConcentratorHints) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ConcentratorHints) ProtoMessage() {}
+
+func (x *ConcentratorHints) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_streampb_handshake_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ConcentratorHints.ProtoReflect.Descriptor instead.
+func (*ConcentratorHints) Descriptor() ([]byte, []int) {
+	return file_internal_wire_streampb_handshake_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *ConcentratorHints) GetManagers() []*ManagerConcentrators {
+	if x != nil {
+		return x.Managers
+	}
+	return nil
+}
+
+// ManagerConcentrators lists the concentrators of the manager at manager_address.
+type ManagerConcentrators struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	ManagerAddress string                 `protobuf:"bytes,1,opt,name=manager_address,json=managerAddress,proto3" json:"manager_address,omitempty"`
+	Addresses      []string               `protobuf:"bytes,2,rep,name=addresses,proto3" json:"addresses,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *ManagerConcentrators) Reset() {
+	*x = ManagerConcentrators{}
+	mi := &file_internal_wire_streampb_handshake_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ManagerConcentrators) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ManagerConcentrators) ProtoMessage() {}
+
+func (x *ManagerConcentrators) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_streampb_handshake_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ManagerConcentrators.ProtoReflect.Descriptor instead.
+func (*ManagerConcentrators) Descriptor() ([]byte, []int) {
+	return file_internal_wire_streampb_handshake_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *ManagerConcentrators) GetManagerAddress() string {
+	if x != nil {
+		return x.ManagerAddress
+	}
+	return ""
+}
+
+func (x *ManagerConcentrators) GetAddresses() []string {
+	if x != nil {
+		return x.Addresses
+	}
+	return nil
+}
+
 var File_internal_wire_streampb_handshake_proto protoreflect.FileDescriptor
 
 const file_internal_wire_streampb_handshake_proto_rawDesc = "" +
@@ -438,7 +537,12 @@ const file_internal_wire_streampb_handshake_proto_rawDesc = "" +
 	"\x0eForwardRequest\x12#\n" +
 	"\rmanager_index\x18\x01 \x01(\rR\fmanagerIndex\"\"\n" +
 	"\fForwardChunk\x12\x12\n" +
-	"\x04data\x18\x01 \x01(\fR\x04dataB3Z1github.com/quorate/quorate/internal/wire/streampbb\x06proto3"
+	"\x04data\x18\x01 \x01(\fR\x04data\"Q\n" +
+	"\x11ConcentratorHints\x12<\n" +
+	"\bmanagers\x18d \x03(\v2 .quorate.v1.ManagerConcentratorsR\bmanagers\"]\n" +
+	"\x14ManagerConcentrators\x12'\n" +
+	"\x0fmanager_address\x18\x01 \x01(\tR\x0emanagerAddress\x12\x1c\n" +
+	"\taddresses\x18\x02 \x03(\tR\taddressesB3Z1github.com/quorate/quorate/internal/wire/streampbb\x06proto3"
 
 var (
 	file_internal_wire_streampb_handshake_proto_rawDescOnce sync.Once
@@ -452,25 +556,28 @@ func file_internal_wire_streampb_handshake_proto_rawDescGZIP() []byte {
 	return file_internal_wire_streampb_handshake_proto_rawDescData
 }
 
-var file_internal_wire_streampb_handshake_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_internal_wire_streampb_handshake_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_internal_wire_streampb_handshake_proto_goTypes = []any{
-	(*Hello)(nil),               // 0: quorate.v1.Hello
-	(*Welcome)(nil),             // 1: quorate.v1.Welcome
-	(*StreamOpening)(nil),       // 2: quorate.v1.StreamOpening
-	(*EpochEnd)(nil),            // 3: quorate.v1.EpochEnd
-	(*ForwardRequest)(nil),      // 4: quorate.v1.ForwardRequest
-	(*ForwardChunk)(nil),        // 5: quorate.v1.ForwardChunk
-	(*api.Reconfiguration)(nil), // 6: quorate.v1.Reconfiguration
+	(*Hello)(nil),                // 0: quorate.v1.Hello
+	(*Welcome)(nil),              // 1: quorate.v1.Welcome
+	(*StreamOpening)(nil),        // 2: quorate.v1.StreamOpening
+	(*EpochEnd)(nil),             // 3: quorate.v1.EpochEnd
+	(*ForwardRequest)(nil),       // 4: quorate.v1.ForwardRequest
+	(*ForwardChunk)(nil),         // 5: quorate.v1.ForwardChunk
+	(*ConcentratorHints)(nil),    // 6: quorate.v1.ConcentratorHints
+	(*ManagerConcentrators)(nil), // 7: quorate.v1.ManagerConcentrators
+	(*api.Reconfiguration)(nil),  // 8: quorate.v1.Reconfiguration
 }
 var file_internal_wire_streampb_handshake_proto_depIdxs = []int32{
-	6, // 0: quorate.v1.Hello.last_reconfiguration:type_name -> quorate.v1.Reconfiguration
-	6, // 1: quorate.v1.Welcome.reconfigurations:type_name -> quorate.v1.Reconfiguration
-	6, // 2: quorate.v1.EpochEnd.reconfigurations:type_name -> quorate.v1.Reconfiguration
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	8, // 0: quorate.v1.Hello.last_reconfiguration:type_name -> quorate.v1.Reconfiguration
+	8, // 1: quorate.v1.Welcome.reconfigurations:type_name -> quorate.v1.Reconfiguration
+	8, // 2: quorate.v1.EpochEnd.reconfigurations:type_name -> quorate.v1.Reconfiguration
+	7, // 3: quorate.v1.ConcentratorHints.managers:type_name -> quorate.v1.ManagerConcentrators
+	4, // [4:4] is the sub-list for method output_type
+	4, // [4:4] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_streampb_handshake_proto_init() }
@@ -484,7 +591,7 @@ func file_internal_wire_streampb_handshake_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_streampb_handshake_proto_rawDesc), len(file_internal_wire_streampb_handshake_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/internal/wire/streampb"
 )
 
 const (
@@ -49,6 +50,9 @@ const (
 	// and reservedFileCount more files can be opened.
 	maxStartupConnections = 1 << 16
 	reservedFileCount     = 256
+	// A read that notices its timeout minStallDuration late waits stallGracePeriod longer.
+	minStallDuration = 20 * time.Millisecond
+	stallGracePeriod = time.Second
 	// acceptRetryDelay follows a temporary failure of Accept, such as too many open files.
 	acceptRetryDelay = 50 * time.Millisecond
 
@@ -137,6 +141,8 @@ type limits struct {
 	keepaliveInterval time.Duration
 	// idleTimeout is how long a read waits for one byte before the peer counts as dead.
 	idleTimeout time.Duration
+	// workerIdleTimeout replaces idleTimeout at the server of a worker, for which handshakes would only add to an overload.
+	workerIdleTimeout time.Duration
 	// handshakeTimeout bounds Dial, and the time from accepting a connection to its first message.
 	handshakeTimeout time.Duration
 	// evictionAge is the age from which a pending connection is closed if a new one needs its slot.
@@ -165,6 +171,7 @@ var defaultLimits = limits{
 	// Above streampb.HeartbeatInterval, so that a worker's streams need no keepalives.
 	keepaliveInterval:     2500 * time.Millisecond,
 	idleTimeout:           6 * time.Second,
+	workerIdleTimeout:     streampb.HeartbeatTimeout,
 	handshakeTimeout:      10 * time.Second,
 	evictionAge:           time.Second,
 	closeTimeout:          time.Second,

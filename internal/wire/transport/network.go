@@ -235,6 +235,7 @@ func (s *server) serveConnection(ctx context.Context, pending *pendingConnection
 	}
 	if channel == ChannelWorker {
 		opened.source = newPooledReader(connection, raw)
+		raw.idleTimeout = s.limits.workerIdleTimeout
 		raw.enableBacklog()
 	}
 	accepted := newStream(opened, peerKey, s.limits, releaseSlot, cancel)

@@ -15,7 +15,8 @@ import (
 // link does not look like a dead peer.
 type socket struct {
 	net.Conn
-	// raw is nil unless the connection is a plain TCP connection.
+	// tcp and raw are nil unless the connection is a plain TCP connection.
+	tcp         *net.TCPConn
 	raw         syscall.RawConn
 	idleTimeout time.Duration
 	interrupted atomic.Bool
@@ -41,6 +42,7 @@ var errHandshakeTooLarge = fmt.Errorf("the peer sent more than %d bytes in the h
 func newSocket(connection net.Conn, idleTimeout time.Duration) *socket {
 	s := &socket{Conn: useRawSyscalls(connection), idleTimeout: idleTimeout, closed: make(chan struct{})}
 	if tcp, isTCP := connection.(*net.TCPConn); isTCP {
+		s.tcp = tcp
 		s.raw, _ = tcp.SyscallConn() // It fails only for a nil connection.
 	}
 	return s
@@ -100,23 +102,45 @@ func (s *socket) Read(buffer []byte) (int, error) {
 	if s.unmatchedBytes > maxUnmatchedBytes {
 		return 0, errRecordsWithoutData
 	}
-	if err := s.SetReadDeadline(time.Now().Add(s.idleTimeout)); err != nil {
+	deadline := time.Now().Add(s.idleTimeout)
+	count, err := s.readUntil(buffer, deadline)
+	if s.isIdleTimeout(err) && time.Since(deadline) >= minStallDuration {
+		// This process has not run at the deadline, so the peer's data may be in the kernel's queues.
+		count, err = s.readUntil(buffer, time.Now().Add(stallGracePeriod))
+	}
+	if s.isHandshaking {
+		s.handshakeBytes += count
+	} else {
+		s.unmatchedBytes += count
+	}
+	if s.isIdleTimeout(err) {
+		s.discardUnsentOnClose()
+		err = fmt.Errorf("no data from %s for %s: %w", s.RemoteAddr(), s.idleTimeout, os.ErrDeadlineExceeded)
+	}
+	return count, err
+}
+
+func (s *socket) readUntil(buffer []byte, deadline time.Time) (int, error) {
+	if err := s.SetReadDeadline(deadline); err != nil {
 		return 0, err
 	}
 	// Checked after the deadline is set, which would otherwise undo a concurrent interruptReads.
 	if s.interrupted.Load() {
 		return 0, os.ErrDeadlineExceeded
 	}
-	count, err := s.Conn.Read(buffer)
-	if s.isHandshaking {
-		s.handshakeBytes += count
-	} else {
-		s.unmatchedBytes += count
+	return s.Conn.Read(buffer)
+}
+
+func (s *socket) isIdleTimeout(err error) bool {
+	return errors.Is(err, os.ErrDeadlineExceeded) && !s.interrupted.Load()
+}
+
+// discardUnsentOnClose keeps the kernel from retransmitting on a connection that has been given up. A heartbeat that arrived
+// after the worker's next stream had opened would look like that of a second agent.
+func (s *socket) discardUnsentOnClose() {
+	if s.tcp != nil {
+		_ = s.tcp.SetLinger(0) // It fails only for a closed connection.
 	}
-	if errors.Is(err, os.ErrDeadlineExceeded) && !s.interrupted.Load() {
-		err = fmt.Errorf("no data from %s for %s: %w", s.RemoteAddr(), s.idleTimeout, os.ErrDeadlineExceeded)
-	}
-	return count, err
 }
 
 // interruptReads makes Read fail until resumeReads. The error is a bare timeout, after which TLS can read on.

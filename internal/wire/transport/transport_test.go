@@ -25,7 +25,7 @@ func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
 // runOnNetwork gives test a network whose limits it may change. Only the limits that a test sets can expire.
 func runOnNetwork(t *testing.T, test func(t *testing.T, n *network)) {
 	n := NewNetwork(nil).(*network)
-	n.limits.idleTimeout, n.limits.handshakeTimeout = time.Hour, time.Hour
+	n.limits.idleTimeout, n.limits.workerIdleTimeout, n.limits.handshakeTimeout = time.Hour, time.Hour, time.Hour
 	test(t, n)
 }
 

@@ -1,10 +1,12 @@
 package component
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"net/url"
+	"os"
 	"path/filepath"
 	"slices"
 	"sync"
@@ -14,6 +16,7 @@ import (
 
 	"github.com/quorate/quorate/internal/verify/lab/history"
 	"github.com/quorate/quorate/internal/verify/lab/trace"
+	"github.com/quorate/quorate/internal/wire/link"
 	"github.com/quorate/quorate/internal/worker"
 	"github.com/quorate/quorate/internal/worker/driver/memory"
 	"github.com/quorate/quorate/internal/worker/driver/process"
@@ -105,6 +108,9 @@ type workerHost struct {
 }
 
 func (h *workerHost) run(ctx context.Context, driverName string) (err error) {
+	if err := h.storeConcentratorHints(); err != nil {
+		return err
+	}
 	var tasks fleetDriver = memory.New()
 	if driverName == DriverProcess {
 		processes, err := process.Open(process.Config{Directory: filepath.Join(h.directory, "tasks"), SkipsScanIfEmpty: true, Logger: h.process.Logger})
@@ -142,6 +148,18 @@ func (h *workerHost) run(ctx context.Context, driverName string) (err error) {
 		cancel()
 	}
 	return err
+}
+
+// storeConcentratorHints gives the worker what it would have from a join token.
+func (h *workerHost) storeConcentratorHints() error {
+	p, hints := h.process.Plan, link.ConcentratorHints{}
+	if len(p.ConcentratorAddresses) == 0 {
+		return nil
+	}
+	for number, address := range p.ManagerAddresses {
+		hints.Set(address, p.ListConcentratorAddresses(number))
+	}
+	return cmp.Or(os.MkdirAll(h.directory, 0o700), worker.SaveConcentratorHints(h.directory, p.Trust, hints))
 }
 
 func (h *workerHost) runAgent(ctx context.Context) error {

@@ -14,6 +14,8 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/samber/lo"
+
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/cluster/bootstrap"
 	"github.com/quorate/quorate/internal/manager/dispatcher"
@@ -210,6 +212,11 @@ func GetConcentratorOwner(number int) int { return number % certificate.ManagerC
 // DeriveConcentratorKey returns the key of concentrator number.
 func (p *Plan) DeriveConcentratorKey(number int) *certificate.PrivateKey {
 	return certificate.NewKeyFromSeed(certificate.HashTagged("quorate-lab/concentrator-key/v1", p.Seed[:], []byte(strconv.Itoa(number))))
+}
+
+// ListConcentratorAddresses returns the addresses of the concentrators of manager managerNumber, without those of synthetic fleets.
+func (p *Plan) ListConcentratorAddresses(managerNumber int) []string {
+	return lo.Filter(p.ConcentratorAddresses, func(_ string, number int) bool { return GetConcentratorOwner(number) == managerNumber })
 }
 
 // ListConcentrators returns the concentrators of manager managerNumber.

@@ -11,7 +11,7 @@ const (
 	// maxRedialDelay bounds a worker's delay before it dials again.
 	maxRedialDelay = time.Second
 	// idleTimeout is how long a concentrator keeps the stream of a worker that sends nothing.
-	idleTimeout = 6 * time.Second
+	idleTimeout = 10 * time.Second
 	// trunkRedialDelay is the pause between two dials of a manager.
 	trunkRedialDelay = 100 * time.Millisecond
 	// A concentrator begins the streams of its connections again at one in restartInterval, and completes one TLS handshake in

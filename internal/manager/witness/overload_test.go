@@ -1,0 +1,70 @@
+package witness
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/internal/wire/streampb"
+	"github.com/quorate/quorate/internal/wire/workerpb"
+)
+
+func TestOnlyRepeatedlyLateHeartbeatsExtendAWorkersTimeout(t *testing.T) {
+	for name, test := range map[string]struct {
+		gapSeconds      []int
+		expectedTimeout time.Duration
+	}{
+		"timely":           {[]int{2, 2, 2}, streampb.HeartbeatTimeout},
+		"one pause":        {[]int{2, 9, 2}, streampb.HeartbeatTimeout},
+		"overloaded":       {[]int{3, 2, 3, 2}, overloadedWorkerTimeout},
+		"later long gaps":  {[]int{3, 3, 20, 2}, overloadedWorkerTimeout},
+		"earlier overload": {append([]int{3, 3}, slices.Repeat([]int{2}, 14)...), streampb.HeartbeatTimeout},
+	} {
+		f := newScannedFleet(t, 1)
+		for _, gapSeconds := range append([]int{2}, test.gapSeconds...) {
+			for range gapSeconds - 1 {
+				require.Empty(t, f.runSecond(func(int) *workerpb.Heartbeat { return nil }).UnresponsiveWorkers, name)
+			}
+			f.runSecond(func(int) *workerpb.Heartbeat { return &workerpb.Heartbeat{} })
+		}
+		lastHeartbeatAt := f.now
+		for len(f.runSecond(func(int) *workerpb.Heartbeat { return nil }).UnresponsiveWorkers) == 0 {
+			continue
+		}
+		require.Equal(t, test.expectedTimeout, f.now.Sub(lastHeartbeatAt), name)
+	}
+}
+
+// The lease of each heartbeat has expired when the worker sends the next one.
+func TestWorkerThatIsTooSlowForALeaseKeepsItsTasksForTheOverloadTimeout(t *testing.T) {
+	f := newScannedFleet(t, 1)
+	startedAt := f.now
+	for second := 0; ; second++ {
+		f.executeReports(certificate.ManagerCount, nil)
+		liveness := f.runSecond(func(int) *workerpb.Heartbeat {
+			switch {
+			case second%7 != 0:
+				return nil
+			case second == 0:
+				return &workerpb.Heartbeat{}
+			}
+			return &workerpb.Heartbeat{UnresponsiveManagers: 0b1111}
+		})
+		if len(liveness.UnresponsiveWorkers) > 0 {
+			break
+		}
+	}
+	require.WithinDuration(t, startedAt.Add(overloadHeartbeatTimeout), f.now, streampb.HeartbeatTimeout)
+}
+
+func TestManagersOwnPausesExtendNoTimeout(t *testing.T) {
+	f := newScannedFleet(t, 1)
+	for range 3 {
+		f.now = f.now.Add(5 * time.Second)
+		f.runSecond(func(int) *workerpb.Heartbeat { return &workerpb.Heartbeat{} })
+	}
+	require.Zero(t, f.observations[f.keys[0]].lateHeartbeatsAt)
+}
