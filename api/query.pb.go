@@ -2015,7 +2015,9 @@ type Revision struct {
 	// The revision's tasks get AssignedTask.checks_image_volumes. From feature level 5.
 	ChecksImageVolumes bool `protobuf:"varint,100,opt,name=checks_image_volumes,json=checksImageVolumes,proto3" json:"checks_image_volumes,omitempty"`
 	// The operator whose command made the revision. The events of its tasks are charged to it. From feature level 5.
-	Deployer      string `protobuf:"bytes,101,opt,name=deployer,proto3" json:"deployer,omitempty"`
+	Deployer string `protobuf:"bytes,101,opt,name=deployer,proto3" json:"deployer,omitempty"`
+	// A rollback has made the revision. From feature level 6.
+	IsRollback    bool `protobuf:"varint,102,opt,name=is_rollback,json=isRollback,proto3" json:"is_rollback,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2090,6 +2092,13 @@ func (x *Revision) GetDeployer() string {
 		return x.Deployer
 	}
 	return ""
+}
+
+func (x *Revision) GetIsRollback() bool {
+	if x != nil {
+		return x.IsRollback
+	}
+	return false
 }
 
 // Cause is the command or event behind a task change.
@@ -3805,14 +3814,16 @@ const file_api_query_proto_rawDesc = "" +
 	"\rawaits_status\x18R \x01(\bR\fawaitsStatus\x125\n" +
 	"\n" +
 	"job_status\x18\xd2\x01 \x01(\v2\x15.quorate.v1.JobStatusR\tjobStatusB\x17\n" +
-	"\x15_interrupted_replicas\"\xfc\x01\n" +
+	"\x15_interrupted_replicas\"\x9d\x02\n" +
 	"\bRevision\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12+\n" +
 	"\x04spec\x18\x02 \x01(\v2\x17.quorate.v1.ServiceSpecR\x04spec\x12\"\n" +
 	"\rcreated_at_ms\x18\x03 \x01(\x03R\vcreatedAtMs\x125\n" +
 	"\aoutcome\x18\x04 \x01(\x0e2\x1b.quorate.v1.RevisionOutcomeR\aoutcome\x120\n" +
 	"\x14checks_image_volumes\x18d \x01(\bR\x12checksImageVolumes\x12\x1a\n" +
-	"\bdeployer\x18e \x01(\tR\bdeployer\"\x81\x01\n" +
+	"\bdeployer\x18e \x01(\tR\bdeployer\x12\x1f\n" +
+	"\vis_rollback\x18f \x01(\bR\n" +
+	"isRollback\"\x81\x01\n" +
 	"\x05Cause\x12)\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x15.quorate.v1.CauseKindR\x04kind\x12\x1d\n" +
 	"\n" +

@@ -437,6 +437,7 @@ func (m *Revision) CloneVT() *Revision {
 	r.Outcome = m.Outcome
 	r.ChecksImageVolumes = m.ChecksImageVolumes
 	r.Deployer = m.Deployer
+	r.IsRollback = m.IsRollback
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1708,6 +1709,9 @@ func (this *Revision) EqualVT(that *Revision) bool {
 		return false
 	}
 	if this.Deployer != that.Deployer {
+		return false
+	}
+	if this.IsRollback != that.IsRollback {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3809,6 +3813,18 @@ func (m *Revision) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsRollback {
+		i--
+		if m.IsRollback {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xb0
+	}
 	if len(m.Deployer) > 0 {
 		i -= len(m.Deployer)
 		copy(dAtA[i:], m.Deployer)
@@ -5813,6 +5829,9 @@ func (m *Revision) SizeVT() (n int) {
 	l = len(m.Deployer)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.IsRollback {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -10340,6 +10359,26 @@ func (m *Revision) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Deployer = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 102:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsRollback", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsRollback = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

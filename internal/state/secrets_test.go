@@ -160,8 +160,12 @@ func TestRollbacksOfLargeSpecsAreBoundedInACommandAndABlock(t *testing.T) {
 		deploy.GetDeployService().Spec.Task.Env = []string{"A=" + strings.Repeat(letter, specKiB<<10)}
 		c.applyOperations(deploy)
 	}
-	rollback := &api.Operation{Kind: &api.Operation_RollbackService{RollbackService: &api.RollbackService{Name: "web"}}}
-	allowed := slices.Repeat([]*api.Operation{rollback}, maxRevisionCost/(specKiB+1)+1)
+	// Each rollback undoes the previous one.
+	allowed := make([]*api.Operation, maxRevisionCost/(specKiB+1)+1)
+	for index := range allowed {
+		allowed[index] = buildRollbackTo("web", uint64(index+1))
+	}
+	rollback := buildRollbackTo("web", uint64(len(allowed)+1))
 	c.expectResult("root", api.ResultCode_RESULT_CODE_QUOTA_EXCEEDED, "separate commands", append(allowed, rollback)...)
 	results := c.executeBlock(nil, c.openSession("root").buildCommand(allowed...), c.openSession("root").buildCommand(rollback)).Results
 	if len(results) != 1 || results[0].Code != codeApplied {

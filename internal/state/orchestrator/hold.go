@@ -188,10 +188,15 @@ func (c *rolloutController) endHold(s *store.Service, t *store.Task) {
 		c.store.WriteSlot(s, t.Slot, vacant)
 	case predecessor == nil:
 		c.releaseTask(t)
-	case isMove && c.tasks.canReinstate(vacant) && (sharesWorker || !current.Moving || s.Scan.Cause == nil):
-		// The reason for the move has ended during the pull.
+	case isMove && (c.tasks.canReinstate(vacant) && (sharesWorker || !current.Moving || s.Scan.Cause == nil) ||
+		predecessor.IsServing() && !c.tasks.mayStopForMove(s, predecessor, store.StopForDrain)):
+		// The reason for the move has ended during the pull, or the predecessor may no longer stop.
 		c.tasks.stopTask(t.ID, cause, reasonCanceled)
-		c.store.WriteSlot(s, t.Slot, c.tasks.reinstate(vacant))
+		next := c.tasks.reinstate(vacant)
+		if !c.tasks.canReinstate(vacant) {
+			next.Phase, next.Cause = store.PhaseDisplaced, cause
+		}
+		c.store.WriteSlot(s, t.Slot, next)
 		if c.tasks.isOutdated(s, predecessor.ID) {
 			c.revisions.rules.revisitSlot(s, t.Slot, cause)
 		}

@@ -47,15 +47,10 @@ func (c *taskController) isSameRun(t *store.Task, r *store.ParsedRevision) bool 
 	return hasSameSpec && !c.store.HasOutdatedMounts(t, r)
 }
 
-// isRunningJob reports whether t, which may be nil, is the task of a job's slot, and may be doing its work.
-func (c *taskController) isRunningJob(t *store.Task) bool {
-	return t != nil && !t.IsStopping() && c.store.IsJobTask(t) && c.store.FindService(t.Template.ServiceID).GetSlot(t.Slot).TaskID == t.ID
-}
-
 // mayFinishJob reports whether t, which may be nil, is a running job that no other task replaces. Under the condition
 // on-failure, a worker that cannot run t loses it like any other task.
 func (c *taskController) mayFinishJob(t *store.Task) bool {
-	return c.isRunningJob(t) && (!c.store.CanRunAgain(t, true) || !c.hasUnavailableWorker(t))
+	return c.store.IsRunningJob(t) && (!c.store.CanRunAgain(t, true) || !c.hasUnavailableWorker(t))
 }
 
 // hasUnavailableWorker reports whether the worker of t is evicted, or cannot start t.
@@ -89,7 +84,8 @@ func (c *taskController) reconcileJob(w *store.Worker, t *store.Task, cause *api
 	switch {
 	case !c.mustLeaveWorker(s, w, t):
 		next.DrainDeadlineClockMs = 0
-	case w.Evicted && w.IsDraining(), t.DrainDeadlineClockMs != 0 && t.DrainDeadlineClockMs <= c.store.ClockMs:
+	case w.Evicted && w.IsDraining(), t.DrainDeadlineClockMs != 0 &&
+		c.store.FindStopObstacle(s, t, store.StopRequest{Purpose: store.StopForDrain, JobDeadlineClockMs: t.DrainDeadlineClockMs}) == store.NoStopObstacle:
 		c.interruptJob(t, cause, reasonOfWorker)
 		return
 	case t.DrainDeadlineClockMs == 0:
@@ -104,7 +100,7 @@ func (c *taskController) reconcileJob(w *store.Worker, t *store.Task, cause *api
 func (c *workerController) checkJobDeadlines(w *store.Worker) {
 	var jobs []*store.Task
 	for t := range w.Tasks.All() {
-		if t.DrainDeadlineClockMs != 0 && !t.IsStopping() || c.tasks.isRunningJob(t) {
+		if t.DrainDeadlineClockMs != 0 && !t.IsStopping() || c.store.IsRunningJob(t) {
 			jobs = append(jobs, t)
 		}
 	}

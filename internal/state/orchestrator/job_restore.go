@@ -7,6 +7,7 @@ import (
 
 // The old cluster may have continued any job that was unfinished in its backup. A restored cluster therefore starts no task for
 // that work. A replica without a task fails at the restore, and a task for which store.IsRestoredJobTask holds is the last of its slot.
+// A global job without a schedule is never finished in that sense, because each further worker adds a replica.
 
 const restoredJobFailure = "the replica had no task in the backup, and the old cluster may have run it since; `quorate job run` runs the job again"
 
@@ -19,12 +20,16 @@ var restoreCause = &api.Cause{Kind: api.CauseKind_CAUSE_KIND_CONTINUATION}
 func (o *Orchestrator) failJobsAtRestore() {
 	var indexes []uint32
 	for index, s := range o.store.Services.Ascend(0) {
-		if !s.Removed && o.store.IsJob(s) && hasUnfinishedWork(s) {
+		if !s.Removed && o.store.IsJob(s) && (hasUnfinishedWork(s) || s.IsGlobal() && !s.IsScheduled() && !o.store.IsBelowLevel6()) {
 			indexes = append(indexes, index)
 		}
 	}
 	for _, index := range indexes {
 		s := o.store.EditService(index)
+		// The old cluster may have admitted any worker since, so toggleGlobalSlot fails the slots that are added later.
+		if s.HasRestoredWork = s.IsGlobal() && !o.store.IsBelowLevel6(); !hasUnfinishedWork(s) {
+			continue
+		}
 		if s.GetRunState() == api.JobRunState_JOB_RUN_STATE_WAITING {
 			// The run gets its slots now, so that it fails in the same way as one that had started.
 			for index, sl := s.Slots.Seek(0); sl != nil; index, sl = s.Slots.Seek(0) {
@@ -65,8 +70,6 @@ func hasUnfinishedWork(s *store.Service) bool {
 func (o *Orchestrator) failMissingReplicas(s *store.Service) {
 	revision := s.GetNewSlotRevision(o.store).Number
 	if s.IsGlobal() {
-		// The old cluster may have admitted any other worker since, so toggleGlobalSlot fails the slots that are added later.
-		s.HasRestoredWork = !o.store.IsBelowLevel6()
 		for index, w := range o.store.Workers.Ascend(0) {
 			// A worker that was down in the backup may have returned to the old cluster.
 			if s.GetSlot(index+1) == nil && admitsWorker(s, w) && w.Availability == api.Availability_AVAILABILITY_ACTIVE {

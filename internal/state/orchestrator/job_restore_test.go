@@ -5,12 +5,9 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/samber/lo"
-
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/internal/state/query"
 	"github.com/quorate/quorate/internal/state/store"
-	"github.com/quorate/quorate/internal/verify/knownissue"
 )
 
 // restoreAndSettle makes the current state that of a restored cluster, and lets 5 s pass.
@@ -165,5 +162,7 @@ func TestGlobalJobThatIsCompleteInTheBackupStartsNoTaskOnAWorkerThatIsAdmittedLa
 	s.restoreAndSettle()
 	s.setAvailability("worker-0", active)
 	s.advanceClock(5000)
-	knownissue.ExpectFailure(t, "TASK-235", lo.Validate(len(s.listAssignedTasks("web")) == 0, "a task has started after the restore"))
+	s.require(len(s.listAssignedTasks("web")) == 0, "a task has started after the restore")
+	s.requireJobResult(1, 1)
+	s.requireChanges(s.requireRunJob().TaskChanges, 2, 0, byCommand)
 }

@@ -18,9 +18,9 @@ func canMove(s *store.Service) bool {
 // moveDisplacedTasks begins as many moves off draining workers as the disruption budget allows.
 func (c *replicaController) moveDisplacedTasks(s *store.Service) {
 	for canMove(s) && c.work.hasBudget() {
-		number, displaced := s.FindFirstSlot(store.PhaseDisplaced)
+		number, displaced := c.findMovableSlot(s)
 		if displaced == nil {
-			return
+			break
 		}
 		if t := c.store.FindTask(displaced.TaskID); c.tasks.mayFinishJob(t) {
 			// The move was planned before the rules for jobs applied to t.
@@ -35,6 +35,39 @@ func (c *replicaController) moveDisplacedTasks(s *store.Service) {
 		c.store.WriteSlot(s, number, next)
 	}
 	c.tasks.deferSlots(s, store.PhaseDisplaced)
+}
+
+// findMovableSlot returns a displaced slot whose move may begin, or a nil slot. If the first is the last ready one, any other may.
+func (c *replicaController) findMovableSlot(s *store.Service) (number uint32, displaced *store.Slot) {
+	if s.PhaseCounts[store.PhaseDisplaced] == 0 {
+		return 0, nil
+	}
+	for key := range s.UnsteadySlots.Ascend(store.MakePhaseKey(store.PhaseDisplaced)) {
+		number = store.GetSlotNumber(key)
+		if displaced = s.GetSlot(number); displaced.Phase != store.PhaseDisplaced {
+			break
+		}
+		if c.tasks.mayStopForMove(s, c.store.FindTask(displaced.TaskID), store.StopForDrain) {
+			return number, displaced
+		}
+	}
+	return 0, nil
+}
+
+// mayStopForMove reports whether a drain or a rebalance may replace t now, in the order that the revision of its slot requires.
+func (c *taskController) mayStopForMove(s *store.Service, t *store.Task, purpose store.StopPurpose) bool {
+	request := store.StopRequest{Purpose: purpose, StartsFirst: !c.mustStopFirst(s, s.GetSlotRevision(s.GetSlot(t.Slot)).Template)}
+	return c.store.FindStopObstacle(s, t, request) == store.NoStopObstacle
+}
+
+// wakeDisplacedTasks queues s if its last ready task has waited for a replica for which this turn has found no worker.
+func (c *replicaController) wakeDisplacedTasks(s *store.Service) {
+	if s.PhaseCounts[store.PhaseDisplaced] == 0 || c.store.IsBelowLevel6() || !canMove(s) {
+		return
+	}
+	if _, displaced := c.findMovableSlot(s); displaced != nil {
+		c.store.Queues.Enqueue(s)
+	}
 }
 
 // advanceRebalance visits the slots in order, and moves each task for which a strictly better worker exists.
@@ -82,7 +115,7 @@ func (c *replicaController) rebalanceSlot(s *store.Service, number uint32, curre
 // canRebalanceTask reports whether t may move to a better worker. The replacement of a task that cannot become ready would
 // hold the disruption budget for good.
 func (c currentReplicaRules) canRebalanceTask(t *store.Task) bool {
-	return t.IsReady() && !isPinned(c.store, t) && !c.tasks.isRunningJob(t)
+	return t.IsReady() && !isPinned(c.store, t) && c.tasks.mayStopForMove(c.store.FindService(t.Template.ServiceID), t, store.StopForRebalance)
 }
 
 // findBetterWorker returns the best target of a selector that is created as if a task of s had left source, and whether it is

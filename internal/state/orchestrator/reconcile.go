@@ -116,6 +116,7 @@ func (o *Orchestrator) reconcileService(s *store.Service, limit int) (finished b
 		o.replicas.moveDisplacedTasks(s)
 		o.replicas.releaseDueRestarts(s)
 		o.replicas.fillSlots(s)
+		o.replicas.wakeDisplacedTasks(s)
 		o.replicas.advanceRebalance(s)
 		o.replicas.advanceRegionReturns(s)
 	}

@@ -153,7 +153,8 @@ func (c *replicaController) findMovableTask(s *store.Service, region scheduler.R
 			if t.Template.ServiceID != s.ID || t.IsStopping() || !t.IsReady() || !t.Template.RunsLike(s.Config.Template) {
 				continue
 			}
-			if sl := s.GetSlot(t.Slot); sl.TaskID == t.ID && sl.Phase == store.PhaseSteady && t.Template.RunsLike(s.GetSlotRevision(sl).Template) {
+			if sl := s.GetSlot(t.Slot); sl.TaskID == t.ID && sl.Phase == store.PhaseSteady && t.Template.RunsLike(s.GetSlotRevision(sl).Template) &&
+				c.tasks.mayStopForMove(s, t, store.StopForRebalance) {
 				return t
 			}
 		}

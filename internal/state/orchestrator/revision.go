@@ -48,6 +48,7 @@ func (c *revisionController) addRevision(s *store.Service, nextSpec *api.Service
 		s.Scan = store.Scan{Cause: cause}
 	}
 	added := c.rules.makeRevision(previous.Number+1, s, nextSpec, cause)
+	added.IsRollback = isRollback && !c.store.IsBelowLevel6()
 	kept := previous.Revisions
 	if index := c.findEvictedRevision(kept); index >= 0 {
 		kept = slices.Concat(kept[:index], kept[index+1:])
@@ -76,7 +77,7 @@ func (c currentRevisionRules) replaceConfig(s *store.Service, next *store.Servic
 	previous, nextSpec, previousIndex := s.Config, next.Spec, len(next.Revisions)-2
 	replaced := &api.Revision{
 		Revision: previous.Number, Spec: previous.Spec, CreatedAtMs: next.Revisions[previousIndex].GetCreatedAtMs(), Outcome: c.rules.evaluateRevision(s),
-		ChecksImageVolumes: previous.ChecksImageVolumes, Deployer: getDeployer(s),
+		ChecksImageVolumes: previous.ChecksImageVolumes, Deployer: getDeployer(s), IsRollback: next.Revisions[previousIndex].GetIsRollback(),
 	}
 	next.Revisions[previousIndex] = replaced
 	if store.ReplacesTasks(previous.Spec, nextSpec) {
@@ -296,10 +297,11 @@ func (c *revisionController) rewindRollout(s *store.Service, number uint32, caus
 	c.store.Queues.Enqueue(s)
 }
 
-// wakeRollout queues a service in which the readiness of a slot has changed, if its rollout may be waiting for that, or
+// wakeRollout queues a service in which the readiness of a slot has changed, if its rollout or a drain may be waiting for that, or
 // the revision of its pending replicas may depend on it.
 func (c *revisionController) wakeRollout(s *store.Service) {
-	if s.Rollout.IsPaused() && s.Blocked || s.Rollout.IsActive() && s.Rollout.BatchRemaining > 0 {
+	if s.Rollout.IsPaused() && s.Blocked || s.Rollout.IsActive() && s.Rollout.BatchRemaining > 0 ||
+		s.PhaseCounts[store.PhaseDisplaced] > 0 && canMove(s) && !c.store.IsBelowLevel6() {
 		c.store.Queues.Enqueue(s)
 	}
 }

@@ -30,6 +30,9 @@ func (o *Orchestrator) RollbackService(
 	if err != nil {
 		return 0, err
 	}
+	if err := checkRepeatedRollback(s, operation, target); err != nil {
+		return 0, err
+	}
 	next := target.GetSpec().CloneVT()
 	o.scanCost += measureRevisionCost(next) + o.volumes.measureRollback(s, next)
 	secrets = o.rules.preferTargetCredentials(s, preferred, next, storedCredentials, secrets)
@@ -52,6 +55,21 @@ func (o *Orchestrator) RollbackService(
 	o.revisions.incrementVersion(s)
 	o.store.PublishService(s)
 	return s.Version, nil
+}
+
+// checkRepeatedRollback rejects a rollback without a revision that follows another, unless target has the tasks that the other has
+// restored. The default target is then usually the release that was undone, and the operator may mean a retry, or an earlier release.
+func checkRepeatedRollback(s *store.Service, operation *api.RollbackService, target *api.Revision) error {
+	current := s.Config.Revisions[len(s.Config.Revisions)-1]
+	if operation.GetRevision() != 0 || !current.GetIsRollback() || spec.ServiceEqualsExceptSecretVersions(target.GetSpec(), current.GetSpec()) {
+		return nil
+	}
+	if target.GetRevision() != current.GetRevision()-1 && !store.ReplacesTasks(target.GetSpec(), current.GetSpec()) {
+		return nil
+	}
+	return rejection.New(api.ResultCode_RESULT_CODE_CONFLICT,
+		"the newest change of service %q is a rollback, so another must name its revision: 'service inspect' lists them, "+
+			"and 'service rollback --to-revision %d %s' undoes that rollback", s.GetName(), current.GetRevision()-1, s.GetName())
 }
 
 // checkRollbackOfRotation rejects a rollback to target, with next as the resulting spec, if only finished rotations of secrets have

@@ -59,3 +59,13 @@ func TestRollbackAfterARotationNamesTheEarlierRelease(t *testing.T) {
 	s.requireNoError(s.rollBackWeb(1))
 	s.requireSettledImages(api.RolloutState_ROLLOUT_STATE_ROLLED_BACK, map[string]int{"v1": 2})
 }
+
+func TestSecondRollbackDoesNotReturnToTheUndoneRelease(t *testing.T) {
+	s, _ := newUnfinishedRollbackSimulation(t)
+	for range 2 {
+		s.requireRejection(s.rollBackWeb(0), api.ResultCode_RESULT_CODE_CONFLICT, "'service rollback --to-revision 2 web'")
+		s.requireSettledImages(api.RolloutState_ROLLOUT_STATE_ROLLED_BACK, map[string]int{"v1": 4})
+	}
+	s.requireNoError(s.rollBackWeb(2))
+	s.requireSettledImages(api.RolloutState_ROLLOUT_STATE_ROLLED_BACK, map[string]int{"v2": 4})
+}

@@ -39,7 +39,8 @@ func (o *Orchestrator) AdvanceStatusWait(reporterMask uint32) {
 // the work of a job. The turns of other services stop a task only once its replacement is ready.
 func dependsOnStatus(s *store.Service) bool {
 	hasExcessSlots := !s.IsGlobal() && s.Slots.Len() > int(s.GetSlotTarget())
-	return !s.Removed && (s.Config.Spec.GetJob() || s.Rollout.IsActive() || hasExcessSlots || s.PhaseCounts[store.PhaseDisplaced] > 0)
+	hasMoves := s.PhaseCounts[store.PhaseDisplaced] > 0 || !s.IsGlobal() && s.Scan.Cause != nil
+	return !s.Removed && (s.Config.Spec.GetJob() || s.Rollout.IsActive() || hasExcessSlots || hasMoves)
 }
 
 // postponeTurn replaces a turn of s during a status wait. The wait does not count towards the progress deadline of a rollout, which

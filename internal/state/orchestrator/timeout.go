@@ -87,7 +87,7 @@ func (c *workerController) replaceOverdueTask(t *store.Task) {
 	isWaitedFor := !t.Started || sl.Moving || sl.PredecessorID != 0
 	isPrepared := sl.AwaitedTaskID != 0 || slices.Contains(c.work.preparedTasks, t.ID)
 	hasOtherTimeout := isPrepared || (s.Rollout.IsActive() && s.Rollout.WaitsFor(sl))
-	if c.tasks.isRunningJob(t) {
+	if c.store.IsRunningJob(t) {
 		isWaitedFor = !t.Started
 	}
 	if sl.TaskID != t.ID || !isWaitedFor || hasOtherTimeout || s.IsGlobal() || s.Removed || c.store.UsesData(t) {
@@ -110,7 +110,7 @@ func (c *workerController) replaceOverdueTask(t *store.Task) {
 		*next.Restart = *sl.Restart
 	}
 	addFailedWorker(next.Restart, workerIndex)
-	if c.tasks.isRunningJob(t) {
+	if c.store.IsRunningJob(t) {
 		// The task may have started without a status update.
 		c.store.WriteSlot(s, t.Slot, &next)
 		c.tasks.interruptJob(t, cause, api.EndReason_END_REASON_WORKER_UNAVAILABLE)

@@ -161,7 +161,7 @@ func (o currentMoveRules) suspendIfReady(move *statepb.MoveRecord, replicas []mo
 	}
 	if hasConverged && move.Obstacle == "" {
 		waitClockMs := cmp.Or(previousJobWaitClockMs, max(o.store.ClockMs, 1))
-		if move.Obstacle = o.explainRunningJob(move, waitClockMs); move.Obstacle == "" {
+		if move.Obstacle = o.explainStopObstacle(move, waitClockMs); move.Obstacle == "" {
 			move.CheckClockMs = o.store.ClockMs + o.getStopTimeoutMs(move)
 			o.suspendInstances(o.rewriteMoveOrder(move, func(order *statepb.MoveOrder) { order.Phase = api.MovePhase_MOVE_PHASE_STOPPING }))
 			return
@@ -208,13 +208,18 @@ func (o currentMoveRules) explainPreparation(move *statepb.MoveRecord) string {
 	return ""
 }
 
-// explainRunningJob names a job on the old copies of move whose drain timeout, counted from waitClockMs, has not passed, or returns "".
-func (o currentMoveRules) explainRunningJob(move *statepb.MoveRecord, waitClockMs int64) string {
+// explainStopObstacle says why a task on the old copies of move may not stop yet, or returns "". The drain timeout of a job counts from waitClockMs.
+func (o currentMoveRules) explainStopObstacle(move *statepb.MoveRecord, waitClockMs int64) string {
 	for _, id := range o.listMountingTasks(move) {
 		t := o.store.FindTask(id)
-		s := o.store.FindService(t.Template.ServiceID)
-		if o.tasks.mayFinishJob(t) && o.store.ClockMs < waitClockMs+spec.GetJobDrainTimeoutMs(s.Config.Spec) {
+		s, request := o.store.FindService(t.Template.ServiceID), store.StopRequest{Purpose: store.StopForVolumeMove}
+		if o.tasks.mayFinishJob(t) {
+			request.JobDeadlineClockMs = waitClockMs + spec.GetJobDrainTimeoutMs(s.Config.Spec)
+		}
+		if obstacle := o.store.FindStopObstacle(s, t, request); obstacle == store.ObstacleRunningJob {
 			return fmt.Sprintf("job %s is running, and has its drain timeout to finish", s.GetName())
+		} else if obstacle != store.NoStopObstacle {
+			return "the managers are waiting for the current status of the workers"
 		}
 	}
 	return ""

@@ -124,6 +124,10 @@ func (sc *Scheduler) ExplainSlot(s *store.Service, number uint32) string {
 	case store.PhaseAwaitingExit:
 		return fmt.Sprintf("task %d has not stopped yet", sl.PredecessorID)
 	case store.PhaseDisplaced:
+		if s.MovingCount < spec.GetDisruptionBudget(s.Config.Spec, s.Replicas) &&
+			sc.store.FindStopObstacle(s, sc.store.FindTask(sl.TaskID), store.StopRequest{Purpose: store.StopForDrain}) == store.ObstacleLastReadyTask {
+			return fmt.Sprintf("task %d is the only ready task of a service that stops first; repair the other replicas, or scale the service to 1", sl.TaskID)
+		}
 		return fmt.Sprintf("the disruption budget of %d is in use", spec.GetDisruptionBudget(s.Config.Spec, s.Replicas))
 	case store.PhaseStarting:
 		if sl.AwaitedTaskID != 0 {

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"slices"
 
-	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/internal/state/store"
 )
 
@@ -120,7 +119,7 @@ func (sc *Scheduler) PlanPreemption(request *PreemptionRequest, w *store.Worker)
 	})
 	plan.WorkerIndex = w.Index
 	for _, candidate := range candidates {
-		if len(plan.Victims) < MaxVictims && measureShare(candidate.Amount, deficit) > 0 && !plan.takesLastReadyTask(sc.store, candidate) {
+		if len(plan.Victims) < MaxVictims && measureShare(candidate.Amount, deficit) > 0 && plan.mayAddVictim(sc.store, candidate) {
 			plan.Victims, deficit = append(plan.Victims, candidate), deficit.Add(candidate.Amount, -1)
 		}
 	}
@@ -171,35 +170,18 @@ func measureShare(amount, deficit store.Amount) (share int64) {
 	return share
 }
 
-// takesLastReadyTask reports whether a service with the priority normal would have no ready task without candidate and the victims.
-// Until a promotion, canaries do not substitute for the tasks of the earlier revision, because their spec may yet fail.
-func (p *PreemptionPlan) takesLastReadyTask(st *store.Store, candidate Victim) bool {
-	if candidate.rank != store.RankNormal {
-		return false
-	}
-	s := candidate.Service
-	if !candidate.Task.IsServing() {
-		return s.Tasks.Running == 0 && isPlannedReplacement(s, candidate.Task) && !st.IsBelowLevel6()
-	}
-	isCounted := func(*store.Template) bool { return true }
-	if s.Rollout.Canaries != 0 && len(s.Config.Retained) > 0 && candidate.Task.Template.RunsLike(s.GetCanaryBaseline(st).Template) {
-		isCounted = candidate.Task.Template.RunsLike
-	}
-	remaining := s.CountRunningTasks(isCounted)
+// mayAddVictim reports whether candidate may be preempted together with the victims of p.
+func (p *PreemptionPlan) mayAddVictim(st *store.Store, candidate Victim) bool {
+	request := store.StopRequest{Purpose: store.StopForPreemption}
 	for _, victim := range p.Victims {
-		remaining -= store.CountIf(victim.Service == s && victim.Task.IsServing() && isCounted(victim.Task.Template))
+		if victim.Service == candidate.Service {
+			request.OtherVictims = append(request.OtherVictims, victim.Task)
+		}
 	}
-	return remaining <= 1
+	return candidate.rank == rankStopping || st.FindStopObstacle(candidate.Service, candidate.Task, request) == store.NoStopObstacle
 }
 
-// isPlannedReplacement reports whether a restart or an active rollout has started t, which may be nil, and waits for its readiness.
-// It stands for the ready task that the cluster has stopped.
-func isPlannedReplacement(s *store.Service, t *store.Task) bool {
-	return t != nil && !t.HasBeenReady() && !t.Failing &&
-		(t.Cause.GetKind() == api.CauseKind_CAUSE_KIND_RESTART || s.Rollout.IsActive() && s.Rollout.WaitsFor(s.GetSlot(t.Slot)))
-}
-
-// listCandidates returns all on w that the replica may preempt, in no particular order.
+// listCandidates returns all on w that the replica may preempt unless mayAddVictim objects, in no particular order.
 func (sc *Scheduler) listCandidates(request *PreemptionRequest, w *store.Worker) (candidates []Victim) {
 	taskCounts := countTasksBySlot(w)
 	for t := range w.Tasks.All() {
@@ -214,8 +196,7 @@ func (sc *Scheduler) listCandidates(request *PreemptionRequest, w *store.Worker)
 			if candidate.rank = rankStopping; isExpected && (sl == nil || s.GetRank() >= request.HighestRank) {
 				candidates = append(candidates, candidate)
 			}
-		} else if sc.isPreemptible(request, s, t.Template) && (sc.store.IsBelowLevel6() || sc.store.CanRunAgain(t, true)) &&
-			sl.TaskID == t.ID && sl.PredecessorID == 0 && sl.AwaitedTaskID == 0 {
+		} else if sc.isPreemptible(request, s, t.Template) && sl.TaskID == t.ID && sl.PredecessorID == 0 && sl.AwaitedTaskID == 0 {
 			candidates = append(candidates, candidate)
 		}
 	}
@@ -247,12 +228,11 @@ func countTasksBySlot(w *store.Worker) map[slotKey]int {
 	return counts
 }
 
-// isPreemptible reports whether a task of template can run again elsewhere without loss, and its service s has a low enough priority.
+// isPreemptible reports whether a task of template can run on another worker, and its service s has a low enough priority.
 func (sc *Scheduler) isPreemptible(request *PreemptionRequest, s *store.Service, template *store.Template) bool {
-	rank := s.GetRank()
-	if rank < request.HighestRank || template.Global || s.Removed {
+	if s.GetRank() < request.HighestRank || template.Global || s.Removed {
 		return false
 	}
 	class := sc.store.ClassifyData(template)
-	return !class.HasVolumes && !class.IsStateful() && (!s.Config.Spec.GetJob() || rank == store.RankLow && !sc.store.RunsJobAtMostOnce(s))
+	return !class.HasVolumes && !class.IsStateful()
 }

@@ -1,0 +1,15 @@
+# TASK-236: a stop-first drain or rebalance stopped the only ready task of a service
+
+**Found by** a reviewer of the orchestrator (a model), as a lead. A test confirmed it.
+
+**How it showed.** A stop-first service had two replicas, one of them starting or restarting. A drain or a rebalance stopped the other, and the service had no ready task.
+With `--max-disruptions` at the replica count, a drain stopped all replicas at once.
+
+**Cause.** The disruption budget counts only the replicas that are moving. Rollouts and preemption each had their own rule about ready tasks, and moves had none.
+
+**Fix.** `Store.FindStopObstacle` now decides every stop that the cluster chooses. From feature level 6, a move that stops first leaves the last ready task alone while another replica
+can become ready without a command. It asks when the move begins, and again when the replacement is prepared. Preemption spares the unready replacement of such a move, as it does that of a restart.
+
+**Cost.** A drain waits for as long as all other replicas of such a service are in a crash loop, and the worker's message says so. A service with one replica moves as before.
+
+**Tests.** `TestStopFirstDrainKeepsTheOnlyReadyTaskUntilAnotherIsReady`, `TestStopFirstRebalancePassesOverTheOnlyReadyTask` and `TestStopFirstDrainOfAllReplicasKeepsOneReady`.
