@@ -8,7 +8,7 @@ import (
 const (
 	minRememberedWords   = 16
 	maxRememberedResults = 64
-	maxTrimmedWords      = 1 << 14
+	maxTrimmedWords      = 1 << 17
 )
 
 // Arena allocates temporary sets. It remembers the results of Intersect and Subtract by the addresses of their

@@ -142,7 +142,7 @@ func (c *Counters) widen(width int) {
 // Sum returns the sum of the counters of members.
 func (c *Counters) Sum(members Set) (sum uint32) {
 	for cursor := c.NewCursor(); len(cursor.rows) > 0; {
-		if members = members.skipTo(uint32(cursor.rows[0])); len(members) == 0 {
+		if members = members.SkipTo(uint32(cursor.rows[0])); len(members) == 0 {
 			break
 		}
 		if planes := cursor.Seek(members[0].Index); planes != nil {

@@ -23,8 +23,8 @@ func (w Word) First() uint32 { return w.Index*WordSize + uint32(bits.TrailingZer
 // Set is a list of non-empty words, sorted by index. No method but AddInPlace modifies its receiver.
 type Set []Word
 
-// skipTo returns the words whose index is at least index.
-func (s Set) skipTo(index uint32) Set {
+// SkipTo returns the words whose index is at least index.
+func (s Set) SkipTo(index uint32) Set {
 	if len(s) > 0 && s[0].Index < index {
 		s = s[1:]
 	}
@@ -48,7 +48,7 @@ func (s Set) skipTo(index uint32) Set {
 
 // Has reports whether member is in the set.
 func (s Set) Has(member uint32) bool {
-	rest := s.skipTo(member / WordSize)
+	rest := s.SkipTo(member / WordSize)
 	return len(rest) > 0 && rest[0].Index == member/WordSize && rest[0].Bits>>(member%WordSize)&1 != 0
 }
 
@@ -58,7 +58,7 @@ func (s Set) With(member uint32, present bool) Set {
 		return s
 	}
 	index, bit := member/WordSize, uint64(1)<<(member%WordSize)
-	position := len(s) - len(s.skipTo(index))
+	position := len(s) - len(s.SkipTo(index))
 	switch {
 	case position == len(s) || s[position].Index != index:
 		return slices.Concat(s[:position], Set{{Index: index, Bits: bit}}, s[position:])
@@ -72,7 +72,7 @@ func (s Set) With(member uint32, present bool) Set {
 
 // AddInPlace is With for a new member of a set that nothing else refers to. It may modify s.
 func (s Set) AddInPlace(member uint32) Set {
-	position := len(s) - len(s.skipTo(member/WordSize))
+	position := len(s) - len(s.SkipTo(member/WordSize))
 	if position == len(s) || s[position].Index != member/WordSize {
 		s = slices.Insert(s, position, Word{Index: member / WordSize})
 	}
@@ -106,7 +106,7 @@ func (s Set) All() iter.Seq[uint32] {
 func (s Set) Union(other Set) Set {
 	union := make(Set, 0, max(len(s), len(other)))
 	for _, word := range other {
-		rest := s.skipTo(word.Index)
+		rest := s.SkipTo(word.Index)
 		union, s = append(union, s[:len(s)-len(rest)]...), rest
 		if len(s) > 0 && s[0].Index == word.Index {
 			word.Bits, s = word.Bits|s[0].Bits, s[1:]
@@ -124,7 +124,7 @@ func AppendIntersection(output, a, b Set) Set {
 	for _, word := range a {
 		// Dense sets have the same words, and need no search.
 		if len(b) > 0 && b[0].Index < word.Index {
-			b = b.skipTo(word.Index)
+			b = b.SkipTo(word.Index)
 		}
 		if len(b) == 0 {
 			break
@@ -144,7 +144,7 @@ func AppendIntersection(output, a, b Set) Set {
 // AppendDifference appends to output the words of the members of a that are not in b.
 func AppendDifference(output, a, b Set) Set {
 	for _, word := range a {
-		if b = b.skipTo(word.Index); len(b) > 0 && b[0].Index == word.Index {
+		if b = b.SkipTo(word.Index); len(b) > 0 && b[0].Index == word.Index {
 			word.Bits &^= b[0].Bits
 		}
 		if word.Bits != 0 {

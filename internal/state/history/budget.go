@@ -12,7 +12,9 @@ import (
 const microsecondsPerSecond = 1_000_000
 
 func encodeBudgetKey(signer certificate.PublicKey, stream api.EventStream) string {
-	return string(append(signer[:], byte(stream)))
+	var key [len(signer) + 1]byte
+	key[copy(key[:], signer[:])] = byte(stream)
+	return string(key[:])
 }
 
 // GetBudgetDelayMs returns how long after timeMs signer has a budget in stream again, or 0 if it has one.

@@ -11,7 +11,7 @@ func getDeployer(s *store.Service) string {
 	if s == nil {
 		return ""
 	}
-	return s.Config.Revisions[len(s.Config.Revisions)-1].GetDeployer()
+	return s.Config.Deployer
 }
 
 // attributeEvents names the worker with workerIndex as the cause of the block's events from firstEventIndex on.

@@ -138,7 +138,7 @@ func TestPendingServiceSaysWhetherStoppingTasksMakeRoom(t *testing.T) {
 	}
 	restored, err := decodeSnapshot(encodeSnapshot(s.fleet))
 	s.requireNoError(err)
-	s.require(restored.store.WorkerSets.Releasing.Get(0) == 1, "the restored state lacks the worker with stopping tasks")
+	s.require(restored.store.WorkerSets.IsReleasing(0), "the restored state lacks the worker with stopping tasks")
 	s.runUntilSettled()
-	s.require(s.fleet.store.WorkerSets.Releasing.IsZero(), "a worker without stopping tasks is still indexed")
+	s.require(!s.fleet.store.WorkerSets.HasReleasingWorkers(), "a worker without stopping tasks is still indexed")
 }

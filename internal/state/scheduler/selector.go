@@ -281,8 +281,13 @@ func (p *Selector) collectTies(g *group) {
 	ties := g.tieBuffer[:0]
 	// A word can add a tie only if its counts are below bound, which its load level nearly always rules out.
 	bound := best
-	for _, word := range g.candidates {
-		if word.Bits == 0 || (!p.Removing && rank(workerSets.GetLoadLevel(word.Index))<<rankFieldBits >= bound) {
+	for rest := g.candidates; len(rest) > 0; {
+		word := rest[0]
+		if !p.Removing && rank(workerSets.GetLoadLevel(word.Index))<<rankFieldBits >= bound {
+			rest = rest.SkipTo(workerSets.SeekLoadLevel(word.Index+1, uint32((bound+1<<rankFieldBits-1)>>rankFieldBits)))
+			continue
+		}
+		if rest = rest[1:]; word.Bits == 0 {
 			continue
 		}
 		serviceCount, mask := cursor.Seek(word.Index).SelectExtreme(word.Bits, p.Removing)

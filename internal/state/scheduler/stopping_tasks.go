@@ -22,7 +22,7 @@ func (sc *Scheduler) awaitsStoppingWriter(s *store.Service) bool {
 
 func (sc *Scheduler) awaitsReleasedResources(s *store.Service) bool {
 	sets := &sc.store.WorkerSets
-	if sets.Releasing.IsZero() || s.GetPendingCount() == 0 {
+	if !sets.HasReleasingWorkers() || s.GetPendingCount() == 0 {
 		return false
 	}
 	if number, unplaced := s.FindFirstSlot(store.PhaseUnplaced); unplaced != nil {
@@ -39,7 +39,7 @@ func (sc *Scheduler) awaitsReleasedResources(s *store.Service) bool {
 		r = s.GetSlotRevision(vacant)
 	}
 	var arena bitmap.Arena
-	for index := range sets.FilterByConstraints(&arena, arena.Intersect(arena.Build(sets.Releasing.AppendMembers), sets.Schedulable), r).All() {
+	for index := range sets.FilterByConstraints(&arena, arena.Intersect(arena.Build(sets.AppendReleasingWorkers), sets.Schedulable), r).All() {
 		if sc.fitsAfterExits(sc.store.Workers.Get(index), r, 0) {
 			return true
 		}

@@ -51,8 +51,11 @@ func (e *assignmentEncoder) appendTask(buffer []byte, t *Task) []byte {
 	buffer = append(buffer, tagTask, 0)
 	start := len(buffer)
 	buffer = appendVarintField(buffer, tagTaskID, t.ID)
-	buffer = binary.AppendUvarint(append(buffer, tagService), uint64(len(t.Template.ServiceName)))
-	buffer = append(buffer, t.Template.ServiceName...)
+	if length := t.Template.shortNameLength; length != 0 {
+		buffer = append(append(buffer, tagService, length), t.Template.shortName[:length]...)
+	} else {
+		buffer = protowire.AppendString(append(buffer, tagService), t.Template.ServiceName)
+	}
 	buffer = appendVarintField(buffer, tagSlot, uint64(t.GetPublicSlot()))
 	buffer = append(append(buffer, tagSpecHash, byte(len(t.Template.Hash))), t.Template.Hash[:]...)
 	if t.Address != 0 {

@@ -11,7 +11,7 @@ import (
 
 // IsJobTask reports whether the rules for jobs apply to t. A held task has done no work.
 func (st *Store) IsJobTask(t *Task) bool {
-	return !t.Held && st.IsJob(st.FindService(t.Template.ServiceID))
+	return st.Totals.jobCount > 0 && !t.Held && st.IsJob(st.FindService(t.Template.ServiceID))
 }
 
 // RunsJobAtMostOnce reports whether s is a job that starts no second task in a slot, whatever has happened to the first.
@@ -20,7 +20,7 @@ func (st *Store) RunsJobAtMostOnce(s *Service) bool {
 }
 
 // IsJob reports whether the rules for jobs apply to s.
-func (st *Store) IsJob(s *Service) bool { return !st.IsBelowLevel5() && s.Config.Spec.GetJob() }
+func (st *Store) IsJob(s *Service) bool { return s.isJob && !st.IsBelowLevel5() }
 
 // reservesForStoppingTasks reports whether a task keeps its CPU and memory until its exit is confirmed.
 func (st *Store) reservesForStoppingTasks() bool { return !st.IsBelowLevel5() }

@@ -17,19 +17,26 @@ type workerLoads struct {
 	// rows holds a loadRow of rowSize numbers for each word.
 	rows    []uint64
 	rowSize int
-	// isOwned is false while rows is shared with another version.
+	// levels holds the result of GetLoadLevel for each word, and chunkLevels their minimum for each loadChunkSize words.
+	levels, chunkLevels []uint16
+	// releasingCount is the number of workers in the masks fieldReleasing.
+	releasingCount int
+	// isOwned is false while the slices are shared with another version.
 	isOwned bool
 	// free is large, and is read only once a worker lacks room. So it is brought up to date only then.
 	free table.Array[freeResources]
 }
 
+// loadChunkSize is the number of words that a search for a low load can skip at once.
+const loadChunkSize = 16
+
 // loadRow is the fields below, followed by the planes of the workers' numbers of assigned tasks.
 type loadRow []uint64
 
 const (
-	// fieldLevel is the lowest task count among the workers in the mask fieldSchedulable.
-	fieldLevel = iota
-	fieldSchedulable
+	fieldSchedulable = iota
+	// fieldReleasing is the mask of the workers on which stopping tasks reserve CPU or memory.
+	fieldReleasing
 	// fieldStale is the mask of the workers whose entries in workerLoads.free are outdated.
 	fieldStale
 	fieldCount
@@ -53,7 +60,9 @@ func (r *resourcePlanes) setAmount(position, amount uint32) {
 }
 
 func (l *workerLoads) fork() workerLoads {
-	return workerLoads{rows: l.rows, rowSize: l.rowSize, free: l.free.Fork()}
+	fork := *l
+	fork.isOwned, fork.free = false, l.free.Fork()
+	return fork
 }
 
 func (l *workerLoads) getRow(wordIndex uint32) loadRow {
@@ -71,18 +80,29 @@ func (l *workerLoads) editRow(wordIndex uint32, planeCount int) loadRow {
 	} else if !l.isOwned {
 		l.rows = slices.Clone(l.rows)
 	}
-	l.isOwned = true
+	if !l.isOwned {
+		l.levels, l.chunkLevels, l.isOwned = slices.Clone(l.levels), slices.Clone(l.chunkLevels), true
+	}
 	if missingCount := int(wordIndex+1)*l.rowSize - len(l.rows); missingCount > 0 {
 		l.rows = append(l.rows, make([]uint64, missingCount)...)
+	}
+	for len(l.levels) <= int(wordIndex) {
+		l.levels = append(l.levels, slices.Repeat([]uint16{math.MaxUint16}, loadChunkSize)...)
+		l.chunkLevels = append(l.chunkLevels, math.MaxUint16)
 	}
 	return l.getRow(wordIndex)
 }
 
-func (r loadRow) updateLevel() {
-	r[fieldLevel] = math.MaxUint32
-	if r[fieldSchedulable] != 0 {
-		level, _ := bitmap.Planes(r[fieldCount:]).SelectExtreme(r[fieldSchedulable], false)
-		r[fieldLevel] = uint64(level)
+// updateLevel follows each write to the task counts or the schedulable workers of the word with wordIndex.
+func (l *workerLoads) updateLevel(wordIndex uint32) {
+	row, level := l.getRow(wordIndex), uint16(math.MaxUint16)
+	if row[fieldSchedulable] != 0 {
+		lowest, _ := bitmap.Planes(row[fieldCount:]).SelectExtreme(row[fieldSchedulable], false)
+		level = uint16(min(lowest, math.MaxUint16))
+	}
+	if level != l.levels[wordIndex] {
+		l.levels[wordIndex] = level
+		l.chunkLevels[wordIndex/loadChunkSize] = slices.Min(l.levels[wordIndex-wordIndex%loadChunkSize:][:loadChunkSize])
 	}
 }
 
@@ -91,14 +111,40 @@ func (l *workerLoads) PublishLoad(w *Worker) {
 	row, position := l.editRow(w.Index/bitmap.WordSize, bits.Len32(w.AssignedCount)), w.Index%bitmap.WordSize
 	bitmap.Planes(row[fieldCount:]).Set(position, w.AssignedCount)
 	row[fieldStale] |= 1 << position
-	row.updateLevel()
+	l.updateLevel(w.Index / bitmap.WordSize)
 }
 
 // toggleSchedulable records that the worker with index has become schedulable, or has ceased to be.
 func (l *workerLoads) toggleSchedulable(index uint32) {
 	row := l.editRow(index/bitmap.WordSize, 0)
 	row[fieldSchedulable] ^= 1 << (index % bitmap.WordSize)
-	row.updateLevel()
+	l.updateLevel(index / bitmap.WordSize)
+}
+
+// setReleasing records whether stopping tasks reserve CPU or memory on the worker with index.
+func (l *workerLoads) setReleasing(index uint32, isReleasing bool) {
+	if l.IsReleasing(index) != isReleasing {
+		l.editRow(index/bitmap.WordSize, 0)[fieldReleasing] ^= 1 << (index % bitmap.WordSize)
+		l.releasingCount += 2*CountIf(isReleasing) - 1
+	}
+}
+
+// IsReleasing reports whether stopping tasks reserve CPU or memory on the existing worker with index.
+func (l *workerLoads) IsReleasing(index uint32) bool {
+	return l.getRow(index / bitmap.WordSize)[fieldReleasing]>>(index%bitmap.WordSize)&1 != 0
+}
+
+// HasReleasingWorkers reports whether IsReleasing holds for any worker.
+func (l *workerLoads) HasReleasingWorkers() bool { return l.releasingCount > 0 }
+
+// AppendReleasingWorkers appends to output the words of the workers for which IsReleasing holds.
+func (l *workerLoads) AppendReleasingWorkers(output bitmap.Set) bitmap.Set {
+	for wordIndex := range uint32(len(l.rows) / max(l.rowSize, 1)) {
+		if mask := l.getRow(wordIndex)[fieldReleasing]; mask != 0 {
+			output = append(output, bitmap.Word{Index: wordIndex, Bits: mask})
+		}
+	}
+	return output
 }
 
 // GetTaskCounts returns the numbers of assigned tasks of the workers in the bitmap word with wordIndex.
@@ -108,7 +154,24 @@ func (l *workerLoads) GetTaskCounts(wordIndex uint32) bitmap.Planes {
 
 // GetLoadLevel returns the lowest number of assigned tasks of a schedulable worker in the word with wordIndex.
 func (l *workerLoads) GetLoadLevel(wordIndex uint32) uint32 {
-	return uint32(l.rows[int(wordIndex)*l.rowSize+fieldLevel])
+	return uint32(l.levels[wordIndex])
+}
+
+// SeekLoadLevel returns the lowest index from wordIndex on of a word whose GetLoadLevel is below limit. If there is none,
+// it returns an index above all words.
+func (l *workerLoads) SeekLoadLevel(wordIndex, limit uint32) uint32 {
+	for int(wordIndex) < len(l.levels) {
+		end := (wordIndex/loadChunkSize + 1) * loadChunkSize
+		if uint32(l.chunkLevels[wordIndex/loadChunkSize]) < limit {
+			for offset, level := range l.levels[wordIndex:end] {
+				if uint32(level) < limit {
+					return wordIndex + uint32(offset)
+				}
+			}
+		}
+		wordIndex = end
+	}
+	return wordIndex
 }
 
 // getFreeResources returns the current free resources of the workers in a word.

@@ -228,7 +228,7 @@ func (s *Service) prefetchLinks() {
 }
 
 // prefetchAssignments loads what the assignments of the workers with at most PrefetchBatchSize indexes consist of.
-func prefetchAssignments(all *table.Array[Worker], indexes []uint32) {
+func prefetchAssignments(all *table.DenseArray[Worker], indexes []uint32) {
 	for _, index := range indexes {
 		all.Prefetch(index)
 	}
@@ -248,15 +248,11 @@ func prefetchAssignments(all *table.Array[Worker], indexes []uint32) {
 	for _, w := range workers {
 		prefetch.Object(w.Spec)
 		for t := range w.Tasks.All() {
-			prefetch.Object(&t.Template.ServiceName)
 			prefetch.Object(&t.Template.Hash)
 		}
 	}
 	for _, w := range workers {
 		prefetch.Slice(w.Spec.GetKey())
-		for t := range w.Tasks.All() {
-			prefetch.String(t.Template.ServiceName)
-		}
 	}
 }
 

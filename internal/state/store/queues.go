@@ -35,7 +35,7 @@ func (q *queues) Enqueue(s *Service) {
 
 func (q *queues) Dequeue(s *Service) {
 	if s.QueuePosition != 0 {
-		q.Backlog.Delete(s.QueuePosition)
+		q.Backlog.Take(s.QueuePosition)
 		q.rankCounts[s.pendingRank]--
 		s.QueuePosition = 0
 	}
@@ -47,7 +47,7 @@ func (q *queues) SetTimer(s *Service, wakeClockMs int64) {
 		return
 	}
 	if s.wakeClockMs != 0 {
-		q.Timers.Delete(uint64(s.wakeClockMs)<<ServiceIndexBits | uint64(s.GetIndex()))
+		q.Timers.Take(uint64(s.wakeClockMs)<<ServiceIndexBits | uint64(s.GetIndex()))
 	}
 	if s.wakeClockMs = wakeClockMs; wakeClockMs != 0 {
 		q.Timers.Set(uint64(wakeClockMs)<<ServiceIndexBits|uint64(s.GetIndex()), struct{}{})

@@ -57,6 +57,8 @@ type ServiceConfig struct {
 	publishedPorts []publishedPort
 	// FallbackConstraints holds the stated constraints of Fallback. SetConfig derives it.
 	FallbackConstraints []spec.Constraint
+	// Deployer is that of the current revision. SetConfig derives it.
+	Deployer string
 }
 
 // ListStatedConstraints returns the constraints of r without those of its image and its runtime.
@@ -216,6 +218,7 @@ func (st *Store) SetConfig(s *Service, next *ServiceConfig) {
 	if next != nil {
 		st.deriveRunRevision(next)
 		next.footprint, next.FallbackConstraints = measureSpecFootprint(next), s.Config.parseConstraints(next.Fallback.GetSpec())
+		next.Deployer = next.Revisions[len(next.Revisions)-1].GetDeployer()
 		next.publishedPorts = listPublishedPorts(slices.Collect(next.ListActiveSpecs())...)
 	}
 	st.retainConfig(s, next, 1)
@@ -223,7 +226,7 @@ func (st *Store) SetConfig(s *Service, next *ServiceConfig) {
 	previous := s.Config
 	s.Config = next
 	if next != nil {
-		s.name, s.isGlobal = next.Template.ServiceName, next.Template.Global
+		s.name, s.isGlobal, s.isJob = next.Template.ServiceName, next.Template.Global, next.Spec.GetJob()
 		st.Log.logConfig(s)
 	}
 	st.getVolumeModel().noteConfigWrite(s, previous)
@@ -234,6 +237,7 @@ func (st *Store) retainConfig(s *Service, c *ServiceConfig, delta int) {
 		return
 	}
 	st.Totals.SpecBytes += delta * int(c.footprint.specBytes)
+	st.Totals.jobCount += delta * CountIf(c.Spec.GetJob())
 	st.Priorities.serviceCounts[getRank(c.Spec)] += int32(delta)
 	st.retainSecrets(s.ID, c.Fallback.GetSpec().GetTask(), delta)
 	for r := range c.ListSlotRevisions() {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/quorate/quorate/internal/state/table"
 	"github.com/quorate/quorate/internal/wire/statepb"
 )
 
@@ -32,6 +33,35 @@ func (r SlotReservation) getDemand() Resources {
 	return Resources{CPUMillis: r.GetCpuMillis(), MemoryMiB: r.GetMemoryMib()}
 }
 
+// reservedPorts counts the reservations of each host port on one worker.
+type reservedPorts struct {
+	counts table.Map[string, int]
+	// omitted is sorted, and set only in the result of CopyWithoutReservation. counts still includes these ports.
+	omitted []string
+}
+
+// addCounts returns p, which may be nil, with delta added to the count of each of ports. It returns nil if all counts are 0.
+func (p *reservedPorts) addCounts(ports []string, delta int) *reservedPorts {
+	if len(ports) == 0 {
+		return p
+	}
+	next := &reservedPorts{}
+	if p != nil {
+		next.counts = p.counts.Fork()
+	}
+	for _, port := range ports {
+		if count, _ := next.counts.Get(port); count+delta == 0 {
+			next.counts.Delete(port)
+		} else {
+			next.counts.Set(port, count+delta)
+		}
+	}
+	if next.counts.Len() == 0 {
+		return nil
+	}
+	return next
+}
+
 // indexReservation adds the reservation of a slot to its worker, or deletes it. It ignores a nil record, and a worker that a
 // snapshot has yet to load.
 func (st *Store) indexReservation(r SlotReservation, isPresent bool) {
@@ -46,14 +76,7 @@ func (st *Store) indexReservation(r SlotReservation, isPresent bool) {
 		st.MarkFreed(w)
 	}
 	delta := 2*CountIf(isPresent) - 1
-	w.reservedPorts = w.reservedPorts.Fork()
-	for _, port := range r.Ports {
-		if count, _ := w.reservedPorts.Get(port); count+delta == 0 {
-			w.reservedPorts.Delete(port)
-		} else {
-			w.reservedPorts.Set(port, count+delta)
-		}
-	}
+	w.reservedPorts = w.reservedPorts.addCounts(r.Ports, delta)
 	w.ReserveResources(r.getDemand(), delta)
 	st.WorkerSets.PublishLoad(w)
 }
@@ -98,14 +121,16 @@ func (w *Worker) CopyWithoutReservation(serviceID uint64, number uint32) *Worker
 	remaining := *w
 	remaining.Reservations = slices.Delete(slices.Clone(w.Reservations), index, index+1)
 	remaining.ReserveResources(w.Reservations[index].getDemand(), -1)
-	remaining.omittedPorts = slices.Sorted(slices.Values(w.Reservations[index].Ports))
+	if w.reservedPorts != nil {
+		remaining.reservedPorts = &reservedPorts{w.reservedPorts.counts, slices.Sorted(slices.Values(w.Reservations[index].Ports))}
+	}
 	return &remaining
 }
 
 // HasReservedPort reports whether a slot without a task keeps one of ports on w.
 func (w *Worker) HasReservedPort(ports []string) bool {
-	return w.reservedPorts.Len() > 0 && slices.ContainsFunc(ports, func(port string) bool {
-		count, _ := w.reservedPorts.Get(port)
-		return count > CountIf(containsPort(w.omittedPorts, port))
+	return w.reservedPorts != nil && slices.ContainsFunc(ports, func(port string) bool {
+		count, _ := w.reservedPorts.counts.Get(port)
+		return count > CountIf(containsPort(w.reservedPorts.omitted, port))
 	})
 }

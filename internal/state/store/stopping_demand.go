@@ -53,15 +53,12 @@ func (st *Store) replaceStoppingDemand(w *Worker, previous, next Resources) {
 	if previous == next {
 		return
 	}
-	wasReleasing := w.stoppingDemand != Resources{}
 	w.stoppingDemand.subtract(previous, 1)
 	w.stoppingDemand.subtract(next, -1)
 	w.Reserved.subtract(previous, 1)
 	w.ReserveResources(next, 1)
 	st.WorkerSets.PublishLoad(w)
-	if isReleasing := (w.stoppingDemand != Resources{}); isReleasing != wasReleasing {
-		st.WorkerSets.Releasing.Add(w.Index, CountIf(isReleasing)-CountIf(wasReleasing))
-	}
+	st.WorkerSets.setReleasing(w.Index, w.stoppingDemand != Resources{})
 }
 
 // CopyWithoutStoppingDemand returns w with the free resources that it has once its stopping tasks have exited.

@@ -36,10 +36,8 @@ type Worker struct {
 	usedGPUMask uint64
 	// Reservations is immutable and in no particular order. Reserved includes it.
 	Reservations []SlotReservation
-	// reservedPorts counts the Reservations of each host port. In the result of CopyWithoutReservation, it still includes the
-	// sorted omittedPorts.
-	reservedPorts table.Map[string, int]
-	omittedPorts  []spec.Term
+	// reservedPorts is immutable. It is nil if no reservation has a host port.
+	reservedPorts *reservedPorts
 	// omittedTask is set only in the result of CopyWithoutTask. The indexes of the store still include that task.
 	omittedTask *Task
 

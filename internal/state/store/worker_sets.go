@@ -40,9 +40,6 @@ type workerSets struct {
 	All, Schedulable bitmap.Set
 	// Suspected holds the workers whose problem has IsSuspected.
 	Suspected bitmap.Set
-	// Releasing is 1 for the workers on which stopping tasks reserve CPU or memory. Most stops write it, and unlike a Set
-	// it is copied only once for each version.
-	Releasing bitmap.Counters
 	// Unreconciled holds the workers that have a ReconcileCause.
 	Unreconciled bitmap.Set
 	// ByTerm holds the workers that have each spec.Term: an attribute, an attribute's value, or a reserved host port.
@@ -64,7 +61,7 @@ type workerSets struct {
 func (ws *workerSets) fork() workerSets {
 	fork := *ws
 	fork.ByTerm, fork.byCapacity, fork.workerLoads = ws.ByTerm.Fork(), ws.byCapacity.Fork(), ws.workerLoads.fork()
-	fork.byTunnelKey, fork.Releasing = ws.byTunnelKey.Fork(), ws.Releasing.Fork()
+	fork.byTunnelKey = ws.byTunnelKey.Fork()
 	return fork
 }
 

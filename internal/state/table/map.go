@@ -60,9 +60,14 @@ func (m *Map[K, V]) Delete(key K) bool {
 	if !m.Has(key) {
 		return false
 	}
-	m.prepareWrite()
-	m.tree.Delete(key)
+	m.Take(key)
 	return true
+}
+
+// Take removes key, and returns its value. It is cheaper than Delete for a key that is present, and costlier otherwise.
+func (m *Map[K, V]) Take(key K) (V, bool) {
+	m.prepareWrite()
+	return m.tree.Delete(key)
 }
 
 // Min returns the entry with the lowest key.

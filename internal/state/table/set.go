@@ -94,7 +94,7 @@ func (s *Set) Delete(key uint64) {
 	switch {
 	case large != nil:
 		overflow := s.editOverflow()
-		overflow.large.Delete(key)
+		overflow.large.Take(key)
 		// The gap between the two thresholds keeps a set from changing its form with every write.
 		if overflow.large.Len() <= maxSmallSetKeys/4 {
 			*overflow = setOverflow{keys: slices.Collect(s.Ascend(0))}

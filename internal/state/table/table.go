@@ -1,6 +1,7 @@
 package table
 
 import (
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"io"
@@ -14,8 +15,14 @@ import (
 // The zero value is empty.
 type Table[K Key, V api.Message] struct {
 	rows Map[K, V]
-	// written lists the keys set or deleted since the last Flush, with duplicates.
-	written []K
+	// written lists the writes since the last Flush, in their order.
+	written []rowWrite[K, V]
+}
+
+type rowWrite[K Key, V any] struct {
+	key       K
+	row       V
+	isDeleted bool
 }
 
 // Fork returns an independent copy in O(1). It inherits the writes that have not been flushed.
@@ -53,16 +60,25 @@ func (t *Table[K, V]) Descend(last K) iter.Seq2[K, V] { return t.rows.Descend(la
 // Set stores row under key. The caller must not modify row afterwards.
 func (t *Table[K, V]) Set(key K, row V) {
 	t.rows.Set(key, row)
-	t.written = append(t.written, key)
+	t.written = append(t.written, rowWrite[K, V]{key: key, row: row})
 }
 
 // Delete removes key, and reports whether it was present.
 func (t *Table[K, V]) Delete(key K) bool {
 	found := t.rows.Delete(key)
 	if found {
-		t.written = append(t.written, key)
+		t.written = append(t.written, rowWrite[K, V]{key: key, isDeleted: true})
 	}
 	return found
+}
+
+// Take removes key, and returns its row. It is cheaper than Delete for a key that is present, and costlier otherwise.
+func (t *Table[K, V]) Take(key K) (V, bool) {
+	row, found := t.rows.Take(key)
+	if found {
+		t.written = append(t.written, rowWrite[K, V]{key: key, isDeleted: true})
+	}
+	return row, found
 }
 
 var noWrites = binary.AppendUvarint(nil, 0)
@@ -74,21 +90,31 @@ func (t *Table[K, V]) Flush(hasher io.Writer) {
 		_, _ = hasher.Write(noWrites)
 		return
 	}
-	keys := slices.Clone(t.written)
+	written, positions := t.written, t.listLastWrites()
 	t.written = nil
-	slices.Sort(keys)
-	keys = slices.Compact(keys)
-	buffer := binary.AppendUvarint(make([]byte, 0, typicalRowBytes), uint64(len(keys)))
-	for _, key := range keys {
+	buffer := binary.AppendUvarint(make([]byte, 0, typicalRowBytes), uint64(len(positions)))
+	for _, position := range positions {
 		_, _ = hasher.Write(buffer)
-		buffer = appendKey(buffer[:0], key)
-		if row, found := t.rows.Get(key); found {
-			buffer = api.AppendEncoded(binary.AppendUvarint(buffer, uint64(row.SizeVT())+1), row)
-		} else {
+		write := written[position]
+		if buffer = appendKey(buffer[:0], write.key); write.isDeleted {
 			buffer = append(buffer, 0)
+		} else {
+			buffer = api.AppendEncoded(binary.AppendUvarint(buffer, uint64(write.row.SizeVT())+1), write.row)
 		}
 	}
 	_, _ = hasher.Write(buffer)
+}
+
+// listLastWrites returns the position in t.written of the last write of each key, in key order.
+func (t *Table[K, V]) listLastWrites() []int32 {
+	written, positions := t.written, make([]int32, len(t.written))
+	for index := range positions {
+		positions[index] = int32(index)
+	}
+	slices.SortFunc(positions, func(left, right int32) int {
+		return cmp.Or(cmp.Compare(written[left].key, written[right].key), int(right-left))
+	})
+	return slices.CompactFunc(positions, func(left, right int32) bool { return written[left].key == written[right].key })
 }
 
 // WriteSnapshot writes the row count and all rows in key order.
