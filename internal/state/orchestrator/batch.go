@@ -59,7 +59,10 @@ func needsRepair(s *store.Service, sl *store.Slot, class store.Readiness) bool {
 
 // fillBatches takes slots until the rollout has to wait, or none is outdated.
 func (c *rolloutController) fillBatches(s *store.Service) {
-	for r := &s.Rollout; r.Stage == store.StageScanning && c.work.hasBudget() && !c.closeGate(s); {
+	for r, takenCount := &s.Rollout, 0; r.Stage == store.StageScanning && c.work.hasBudget() && !c.closeGate(s); takenCount++ {
+		if takenCount > 0 && takenCount%store.RolloutLookahead == 0 {
+			c.store.PrefetchRollout(s)
+		}
 		number := cmp.Or(c.findUnreadyOutdatedSlot(s), c.findSupersededCanary(s))
 		if number == 0 {
 			number = c.advanceCursor(s)
@@ -86,12 +89,18 @@ func (c *rolloutController) fillBatches(s *store.Service) {
 // findUnreadyOutdatedSlot returns the number of an unready slot of an earlier revision, or 0. It passes over a slot
 // that needs a worker if the current revision has none either.
 func (c *rolloutController) findUnreadyOutdatedSlot(s *store.Service) uint32 {
-	if s.UnreadySlots.Len() == 0 {
+	retained := s.Config.Retained
+	if s.UnreadySlots.Len() == 0 || len(retained) == 0 {
 		return 0
 	}
 	for _, flag := range [...]store.Readiness{0, store.ReadinessCovered} {
 		for class := store.ReadinessFinished; class <= store.ReadinessStarting; class++ {
-			for _, earlier := range s.Config.Retained {
+			if key, found := s.UnreadySlots.Seek(store.MakeIndexKey(class|flag, 0, 0)); !found {
+				return 0
+			} else if store.GetKeyReadiness(key) != class|flag || store.GetKeyRevision(key) > retained[len(retained)-1].Number {
+				continue
+			}
+			for _, earlier := range retained {
 				number := s.FindUnreadySlot(class|flag, earlier)
 				if number != 0 && c.mayTakeSlot(s, s.GetSlot(number)) && (class != store.ReadinessUnassigned || c.findWorkerForUpdate(s, number) != nil) {
 					return number

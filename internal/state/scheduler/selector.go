@@ -25,6 +25,8 @@ type Selector struct {
 	service   *store.Service
 	revision  *store.ParsedRevision
 	Removing  bool
+	// hasAdvanced is set once the selector has yielded a worker, which makes further ones likely.
+	hasAdvanced bool
 	// eligible holds the workers that pass the filters that no placement of this service changes.
 	eligible bitmap.Set
 	// suspected holds the further such workers that become eligible once no other has room.
@@ -138,6 +140,7 @@ func (p *Selector) Peek() (workerIndex uint32, found bool) {
 
 // Advance accounts for a start or stop on the worker that peek returned.
 func (p *Selector) Advance() {
+	p.hasAdvanced = true
 	for g := &p.root; g != nil; g = g.bestChild {
 		if g.ranked = false; p.Removing {
 			g.taskCount--
@@ -230,6 +233,9 @@ func (p *Selector) rankLeaf(g *group) {
 		index := g.ties[0].First()
 		w := p.scheduler.store.Workers.Get(index)
 		prefetch.Object(w)
+		if p.hasAdvanced {
+			g.prefetchSecondTie(p.scheduler.store)
+		}
 		if p.Removing || p.hasRoom(w) {
 			g.best = g.best>>rankFieldBits<<rankFieldBits | rank(index)
 			return
@@ -307,6 +313,17 @@ func (p *Selector) collectTies(g *group) {
 		bound = best + rank(store.CountIf(len(ties) < cap(ties)))
 	}
 	g.ties, g.best, g.exhausted = ties, best, len(ties) == 0
+}
+
+// prefetchSecondTie loads the worker that g probably yields after its next one.
+func (g *group) prefetchSecondTie(st *store.Store) {
+	word := g.ties[0]
+	if word.Bits &= word.Bits - 1; word.Bits == 0 && len(g.ties) > 1 {
+		word = g.ties[1]
+	}
+	if word.Bits != 0 {
+		prefetch.Object(st.Workers.Get(word.First()))
+	}
 }
 
 func (g *group) dropFirstTie() {

@@ -70,9 +70,10 @@ func (u *directoryUpdate) estimateCostUs() int {
 // apply returns root with the writes, sealed in the block at height.
 func (u *directoryUpdate) apply(root *directory.Node, height uint64) *directory.Node {
 	// Several scopes may refer to the endpoints of one service, so all endpoints are sealed first.
-	runInChunks(len(u.unsealed), endpointsSealCostUs, func(index int) { u.unsealed[index].Seal(height) })
+	runInChunks(len(u.unsealed), endpointsSealCostUs, nil, func(index int) { u.unsealed[index].Seal(height) })
 	edits := make([]directory.NestedEdit, len(u.scopes))
-	runInChunks(len(u.scopes), scopeUpdateCostUs, func(index int) {
+	prefetchChunk := func(start, end int) { prefetchScopeWrites(root, u.scopes[start:end]) }
+	runInChunks(len(u.scopes), scopeUpdateCostUs, prefetchChunk, func(index int) {
 		edit := root.BeginEdit(u.scopes[index].scope)
 		for _, write := range u.scopes[index].writes {
 			edit.Nested = write.applyTo(edit.Nested)
@@ -86,11 +87,15 @@ func (u *directoryUpdate) apply(root *directory.Node, height uint64) *directory.
 }
 
 // runInChunks calls run for each index below itemCount, on several processors if that pays, and waits for the calls.
-func runInChunks(itemCount, itemCostUs int, run func(index int)) {
+// prefetchChunk, unless it is nil, precedes the calls of each job.
+func runInChunks(itemCount, itemCostUs int, prefetchChunk func(start, end int), run func(index int)) {
 	var jobs parallel.Group
 	for start := 0; start < itemCount; start += directoryJobItemCount {
 		end := min(start+directoryJobItemCount, itemCount)
 		jobs.Add((end-start)*itemCostUs, func() {
+			if prefetchChunk != nil {
+				prefetchChunk(start, end)
+			}
 			for index := start; index < end; index++ {
 				run(index)
 			}
@@ -119,7 +124,7 @@ func (st *Store) addLoadedEndpoint(s *Service, endpoint loadedEndpoint) {
 // loadDirectory publishes the endpoints and the routes of a snapshot.
 func (st *Store) loadDirectory() {
 	const serviceCostUs = 10
-	runInChunks(len(st.Block.loadedEndpoints), serviceCostUs, func(index int) {
+	runInChunks(len(st.Block.loadedEndpoints), serviceCostUs, nil, func(index int) {
 		for _, endpoint := range st.Block.loadedEndpoints[index] {
 			st.Services.Get(uint32(index)).publication.endpoints.setEndpoint(endpoint.attachments, endpoint.key, endpoint.value)
 		}

@@ -57,7 +57,8 @@ func (st *Store) preparePublications() {
 			changed = append(changed, s)
 		}
 	}
-	runInChunks(len(changed), publicationCostUs, func(index int) {
+	prefetchChunk := func(start, end int) { prefetchPublications(changed[start:end]) }
+	runInChunks(len(changed), publicationCostUs, prefetchChunk, func(index int) {
 		p := &changed[index].publication
 		p.prepared = new(st.preparePublication(changed[index]))
 		// The hashes of several sets decide whether they merge, which must follow the publication.

@@ -47,7 +47,6 @@ func (st *Store) PrefetchTurns(indexes []uint32) {
 		prefetch.Object(s.Config.Spec.GetPlacement())
 		prefetch.Slice(s.Config.Placement.Constraints)
 		prefetch.Slice(s.Config.Placement.Spread)
-		prefetch.Slice(s.Config.Retained)
 		prefetch.Object(s.Config.Template.Spec)
 	}
 	for _, s := range services {
@@ -68,6 +67,25 @@ func (st *Store) PrefetchTurns(indexes []uint32) {
 			}
 		}
 	}
+	st.prefetchReplacements(ids)
+}
+
+// RolloutLookahead is the number of slots that PrefetchRollout loads.
+const RolloutLookahead = 8
+
+// PrefetchRollout loads what the replacement of the tasks in the slots after the cursor of s reads.
+func (st *Store) PrefetchRollout(s *Service) {
+	ids := make([]uint64, 0, RolloutLookahead)
+	for offset := range min(s.Rollout.BatchRemaining, RolloutLookahead) {
+		if sl := s.Slots.Get(uint32(s.Rollout.Cursor) + 1 + offset); sl != nil {
+			ids = append(ids, sl.TaskID)
+		}
+	}
+	st.prefetchReplacements(ids)
+}
+
+// prefetchReplacements loads what a rollout reads of the tasks with ids.
+func (st *Store) prefetchReplacements(ids []uint64) {
 	// With slices.Chunk, ids would escape to the heap.
 	for start := 0; start < len(ids); start += PrefetchBatchSize {
 		st.prefetchTasks(ids[start:min(start+PrefetchBatchSize, len(ids))], func(*Task) bool { return true })
@@ -81,7 +99,6 @@ func (st *Store) PrefetchTurns(indexes []uint32) {
 
 // predictSlots returns the indexes of the slots that the next turn of s probably reads first.
 func (s *Service) predictSlots() (first, count uint32) {
-	const maxCount = 8
 	r := &s.Rollout
 	if !r.IsActive() || r.Stage == StageMonitoring {
 		return uint32(s.Slots.Len()), uint32(CountIf(s.GetMissingCount() > 0))
@@ -93,7 +110,7 @@ func (s *Service) predictSlots() (first, count uint32) {
 		return first, 1
 	}
 	// A rollout also reads the slot after its batch.
-	return first, min(spec.GetBatchSize(s.GetRolloutPolicy()), maxCount) + 1
+	return first, min(spec.GetBatchSize(s.GetRolloutPolicy()), RolloutLookahead) + 1
 }
 
 // prefetchTaskRecords loads the worker and the probable record of each of at most PrefetchBatchSize ids. Both may be nil.
@@ -137,16 +154,27 @@ func (st *Store) prefetchTasks(ids []uint64, mayChange func(*Task) bool) {
 	}
 	for index, t := range changing {
 		services[index].prefetchLinks()
+		if t.Template.hasEndpoint {
+			prefetch.Object(t.Template.Spec)
+			prefetch.Slice(t.Template.attachments)
+		}
 		if t.IsStopping() {
 			services[index].Stopped.PrefetchAppend()
 		}
 	}
 	for index, t := range changing {
 		services[index].Slots.PrefetchPage(t.Slot - 1)
-		prefetch.Object(services[index].Config.ParsedRevision)
+		services[index].prefetchSecondLinks()
+		if t.Template.hasEndpoint {
+			prefetch.Object(t.Template.Spec.GetContainer())
+			prefetch.Slice(t.Template.Spec.GetNetworks())
+		}
 	}
 	for index, t := range changing {
 		services[index].Slots.PrefetchEntry(t.Slot - 1)
+		if retained := services[index].Config.Retained; len(retained) > 0 {
+			prefetch.Object(&retained[0].Number)
+		}
 	}
 }
 
@@ -211,7 +239,7 @@ func (st *Store) prefetchServices(indexes []uint32, services []*Service) []*Serv
 		s.TaskCounts.Prefetch()
 	}
 	for _, s := range services {
-		prefetch.Object(s.Config.ParsedRevision)
+		s.prefetchSecondLinks()
 	}
 	for _, s := range services {
 		prefetch.Object(s.Config.Template)
@@ -223,8 +251,28 @@ func (st *Store) prefetchServices(indexes []uint32, services []*Service) []*Serv
 // prefetchLinks prefetches what s points to, and most changes read.
 func (s *Service) prefetchLinks() {
 	prefetch.Object(s.Config)
-	s.RevisedSlots.Prefetch()
+	prefetch.Object(s.Rollout.Cause)
+	prefetch.Slice(s.publication.endpoints)
+	for _, set := range s.listSets() {
+		set.Prefetch()
+	}
 	s.Slots.PrefetchRoot()
+}
+
+// prefetchSecondLinks prefetches what the objects of prefetchLinks point to.
+func (s *Service) prefetchSecondLinks() {
+	prefetch.Object(s.Config.ParsedRevision)
+	prefetch.Slice(s.Config.Retained)
+	for _, set := range s.listSets() {
+		set.PrefetchKeys()
+	}
+	if len(s.publication.endpoints) > 0 {
+		prefetch.Slice(s.publication.endpoints[0].attachments)
+	}
+}
+
+func (s *Service) listSets() [4]*table.Set {
+	return [...]*table.Set{&s.UnsteadySlots, &s.UnreadySlots, &s.RevisedSlots, &s.StoppingTasks}
 }
 
 // prefetchAssignments loads what the assignments of the workers with at most PrefetchBatchSize indexes consist of.

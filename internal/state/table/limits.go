@@ -6,8 +6,8 @@ const (
 	btreeDegree = 8
 	// maxInlineSetKeys is the number of members that a Set holds without an allocation.
 	maxInlineSetKeys = 3
-	// maxSmallSetKeys is the size at which the copy of a Set as a slice costs as much as that of a path in a tree.
-	maxSmallSetKeys = 128
+	// maxSetChunkKeys is the number of members of a Set that one write may copy.
+	maxSetChunkKeys = 128
 	// spareSetKeys and minSpareCells are the capacity that a copy of a Set or a Buffer gets for further writes.
 	spareSetKeys  = 2
 	minSpareCells = 4

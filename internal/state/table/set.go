@@ -3,13 +3,14 @@ package table
 import (
 	"iter"
 	"math"
+	"math/bits"
 	"slices"
 
 	"github.com/quorate/quorate/internal/state/prefetch"
 )
 
 // Set is an ordered set of numbers. Most sets are tiny and are written in most versions that write their owner, so a
-// tiny one is part of its owner, and a small one is a sorted slice without pointers. The zero value is empty.
+// tiny one is part of its owner. A larger one is a list of sorted slices without pointers. The zero value is empty.
 type Set struct {
 	// inlineKeys holds the inlineCount members unless overflow is set.
 	inlineKeys  [maxInlineSetKeys]uint64
@@ -19,10 +20,21 @@ type Set struct {
 	isOwned bool
 }
 
+// setOverflow holds more than maxInlineSetKeys members.
 type setOverflow struct {
-	// keys holds the members unless large is set.
-	keys  []uint64
-	large *Map[uint64, struct{}]
+	// chunks is sorted. It refers to inlineChunks if that has room.
+	chunks       []setChunk
+	inlineChunks [1]setChunk
+	keyCount     int
+}
+
+// setChunk holds 1 to maxSetChunkKeys consecutive members. Two neighbors together have more than half of that limit.
+type setChunk struct {
+	keys []uint64
+	// lastKey repeats the last of keys, so that a search reads only one chunk's keys.
+	lastKey uint64
+	// isOwned is false while keys is shared with another version.
+	isOwned bool
 }
 
 // Fork returns an independent copy in O(1).
@@ -30,84 +42,122 @@ func (s *Set) Fork() Set {
 	return Set{inlineKeys: s.inlineKeys, overflow: s.overflow, inlineCount: s.inlineCount}
 }
 
-// getMembers returns the members either as sorted keys or, for a large set, as a map.
-func (s *Set) getMembers() (keys []uint64, large *Map[uint64, struct{}]) {
-	if s.overflow == nil {
-		return s.inlineKeys[:s.inlineCount], nil
-	}
-	return s.overflow.keys, s.overflow.large
-}
-
 // Len returns the number of members.
 func (s *Set) Len() int {
-	keys, large := s.getMembers()
-	if large != nil {
-		return large.Len()
+	if s.overflow != nil {
+		return s.overflow.keyCount
 	}
-	return len(keys)
+	return int(s.inlineCount)
 }
 
-// editOverflow moves the members to an overflow that s may write, and returns that.
-func (s *Set) editOverflow() *setOverflow {
-	if s.isOwned {
-		return s.overflow
+// countKeysBelow is slices.BinarySearch without the branches that the processor would mispredict.
+func countKeysBelow(keys []uint64, key uint64) (position int) {
+	for count := len(keys); count > 0; count /= 2 {
+		_, isBelow := bits.Sub64(keys[position+count/2], key, 0)
+		position += (count - count/2) & -int(isBelow)
 	}
-	overflow := &setOverflow{}
-	if keys, large := s.getMembers(); large != nil {
-		overflow.large = new(large.Fork())
-	} else {
-		overflow.keys = append(make([]uint64, 0, len(keys)+spareSetKeys), keys...)
-	}
-	*s = Set{overflow: overflow, isOwned: true}
-	return overflow
+	return position
 }
+
+// findKey returns the index and the keys of the chunk in which key is or would be, and its position there. The position
+// is the length of keys only if key is above all members.
+func (s *Set) findKey(key uint64) (chunkIndex int, keys []uint64, position int) {
+	if s.overflow == nil {
+		keys = s.inlineKeys[:s.inlineCount]
+		return 0, keys, countKeysBelow(keys, key)
+	}
+	chunks := s.overflow.chunks
+	for end := len(chunks) - 1; chunkIndex < end; {
+		if middle := (chunkIndex + end) / 2; chunks[middle].lastKey < key {
+			chunkIndex = middle + 1
+		} else {
+			end = middle
+		}
+	}
+	keys = chunks[chunkIndex].keys
+	return chunkIndex, keys, countKeysBelow(keys, key)
+}
+
+// editChunk moves the members to an overflow that s may write, and returns its writable chunk with chunkIndex.
+func (s *Set) editChunk(chunkIndex int) *setChunk {
+	if !s.isOwned {
+		overflow := &setOverflow{keyCount: s.Len()}
+		if s.overflow == nil {
+			keys := cloneKeys(s.inlineKeys[:s.inlineCount])
+			overflow.chunks = append(overflow.inlineChunks[:0], setChunk{keys: keys, isOwned: true})
+		} else {
+			overflow.chunks = append(overflow.inlineChunks[:0], s.overflow.chunks...)
+			for index := range overflow.chunks {
+				overflow.chunks[index].isOwned = false
+			}
+		}
+		*s = Set{overflow: overflow, isOwned: true}
+	}
+	chunk := &s.overflow.chunks[chunkIndex]
+	if !chunk.isOwned {
+		chunk.keys, chunk.isOwned = cloneKeys(chunk.keys), true
+	}
+	return chunk
+}
+
+func cloneKeys(keys []uint64) []uint64 {
+	return append(make([]uint64, 0, len(keys)+spareSetKeys), keys...)
+}
+
+func (c *setChunk) setKeys(keys []uint64) { c.keys, c.lastKey = keys, keys[len(keys)-1] }
 
 // Add makes key a member.
 func (s *Set) Add(key uint64) {
-	keys, large := s.getMembers()
-	position, found := slices.BinarySearch(keys, key)
+	chunkIndex, keys, position := s.findKey(key)
 	switch {
-	case found:
-	case large != nil:
-		s.editOverflow().large.Set(key, struct{}{})
+	case position < len(keys) && keys[position] == key:
 	case s.overflow == nil && len(keys) < maxInlineSetKeys:
 		copy(s.inlineKeys[position+1:], keys[position:])
 		s.inlineKeys[position] = key
 		s.inlineCount++
-	case len(keys) < maxSmallSetKeys:
-		overflow := s.editOverflow()
-		overflow.keys = slices.Insert(overflow.keys, position, key)
 	default:
-		large = &Map[uint64, struct{}]{}
-		for _, member := range keys {
-			large.Set(member, struct{}{})
+		chunk := s.editChunk(chunkIndex)
+		chunk.setKeys(slices.Insert(chunk.keys, position, key))
+		s.overflow.keyCount++
+		if len(chunk.keys) > maxSetChunkKeys {
+			upper := setChunk{keys: cloneKeys(chunk.keys[maxSetChunkKeys/2:]), lastKey: chunk.lastKey, isOwned: true}
+			chunk.setKeys(chunk.keys[:maxSetChunkKeys/2])
+			s.overflow.chunks = slices.Insert(s.overflow.chunks, chunkIndex+1, upper)
 		}
-		large.Set(key, struct{}{})
-		*s = Set{overflow: &setOverflow{large: large}, isOwned: true}
 	}
 }
 
 // Delete removes key if it is a member.
 func (s *Set) Delete(key uint64) {
-	keys, large := s.getMembers()
-	position, found := slices.BinarySearch(keys, key)
+	chunkIndex, keys, position := s.findKey(key)
 	switch {
-	case large != nil:
-		overflow := s.editOverflow()
-		overflow.large.Take(key)
-		// The gap between the two thresholds keeps a set from changing its form with every write.
-		if overflow.large.Len() <= maxSmallSetKeys/4 {
-			*overflow = setOverflow{keys: slices.Collect(s.Ascend(0))}
-		}
-	case !found:
-	case len(keys)-1 <= maxInlineSetKeys:
+	case position == len(keys) || keys[position] != key:
+	case s.Len()-1 <= maxInlineSetKeys:
+		// So few members are in one chunk.
 		next := Set{inlineCount: uint8(len(keys) - 1)}
 		copy(next.inlineKeys[:], keys[:position])
 		copy(next.inlineKeys[position:], keys[position+1:])
 		*s = next
 	default:
-		overflow := s.editOverflow()
-		overflow.keys = slices.Delete(overflow.keys, position, position+1)
+		chunk := s.editChunk(chunkIndex)
+		s.overflow.keyCount--
+		if len(keys) == 1 {
+			s.overflow.chunks = slices.Delete(s.overflow.chunks, chunkIndex, chunkIndex+1)
+		} else {
+			chunk.setKeys(slices.Delete(chunk.keys, position, position+1))
+			s.mergeChunks(chunkIndex)
+		}
+		s.mergeChunks(chunkIndex - 1)
+	}
+}
+
+// mergeChunks joins the chunk with chunkIndex and the next one, if both exist and are small.
+func (s *Set) mergeChunks(chunkIndex int) {
+	chunks := s.overflow.chunks
+	if chunkIndex >= 0 && chunkIndex+1 < len(chunks) && len(chunks[chunkIndex].keys)+len(chunks[chunkIndex+1].keys) <= maxSetChunkKeys/2 {
+		chunk := s.editChunk(chunkIndex)
+		chunk.setKeys(append(chunk.keys, chunks[chunkIndex+1].keys...))
+		s.overflow.chunks = slices.Delete(chunks, chunkIndex+1, chunkIndex+2)
 	}
 }
 
@@ -121,8 +171,15 @@ func (s *Set) Replace(previous, next uint64) {
 	}
 }
 
-// Prefetch prepares reads of a set that is not inline.
+// Prefetch prepares PrefetchKeys.
 func (s *Set) Prefetch() { prefetch.Object(s.overflow) }
+
+// PrefetchKeys prepares reads of a set that has one chunk.
+func (s *Set) PrefetchKeys() {
+	if s.overflow != nil {
+		prefetch.Slice(s.overflow.inlineChunks[0].keys)
+	}
+}
 
 // Min returns the lowest member.
 func (s *Set) Min() (key uint64, found bool) { return s.Seek(0) }
@@ -132,12 +189,7 @@ func (s *Set) Max() (key uint64, found bool) { return s.SeekLast(math.MaxUint64)
 
 // Seek returns the lowest member that is at least first.
 func (s *Set) Seek(first uint64) (key uint64, found bool) {
-	keys, large := s.getMembers()
-	if large != nil {
-		key, _, found = large.Seek(first)
-		return key, found
-	}
-	position, _ := slices.BinarySearch(keys, first)
+	_, keys, position := s.findKey(first)
 	if position == len(keys) {
 		return 0, false
 	}
@@ -146,19 +198,15 @@ func (s *Set) Seek(first uint64) (key uint64, found bool) {
 
 // SeekLast returns the highest member that is at most last.
 func (s *Set) SeekLast(last uint64) (key uint64, found bool) {
-	keys, large := s.getMembers()
-	if large != nil {
-		key, _, found = large.SeekLast(last)
-		return key, found
-	}
-	position, isMember := slices.BinarySearch(keys, last)
-	if isMember {
+	switch chunkIndex, keys, position := s.findKey(last); {
+	case position < len(keys) && keys[position] == last:
 		return last, true
+	case position > 0:
+		return keys[position-1], true
+	case chunkIndex > 0:
+		return s.overflow.chunks[chunkIndex-1].lastKey, true
 	}
-	if position == 0 {
-		return 0, false
-	}
-	return keys[position-1], true
+	return 0, false
 }
 
 // Ascend iterates in order over the members that are at least first.

@@ -20,6 +20,19 @@ func requireMembers(t *testing.T, set *Set, members map[uint64]bool) {
 	require.Equal(t, expected, slices.Collect(set.Descend(math.MaxUint64)))
 }
 
+// countChunks also checks that no two neighbors are small enough to be one chunk.
+func countChunks(t *testing.T, set *Set) int {
+	t.Helper()
+	if set.overflow == nil {
+		return 0
+	}
+	chunks := set.overflow.chunks
+	for index := 1; index < len(chunks); index++ {
+		require.Greater(t, len(chunks[index-1].keys)+len(chunks[index].keys), maxSetChunkKeys/2)
+	}
+	return len(chunks)
+}
+
 func TestSetAgreesWithAMapAndLeavesItsParentIntact(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 1))
 	set, expected, formChangeCount := &Set{}, map[uint64]bool{}, 0
@@ -28,7 +41,7 @@ func TestSetAgreesWithAMapAndLeavesItsParentIntact(t *testing.T) {
 		set = new(parent.Fork())
 		for range random.IntN(12) {
 			// Keys wrap around, so they include 0 and the highest number.
-			key := random.Uint64N(4*maxSmallSetKeys) - 5
+			key := random.Uint64N(4*maxSetChunkKeys) - 5
 			if isGrowing := round/150%2 == 0; isGrowing == (random.IntN(8) > 0) {
 				set.Add(key)
 				expected[key] = true
@@ -42,12 +55,11 @@ func TestSetAgreesWithAMapAndLeavesItsParentIntact(t *testing.T) {
 		}
 		requireMembers(t, set, expected)
 		requireMembers(t, parent, parentExpected)
-		_, large := set.getMembers()
-		if _, parentLarge := parent.getMembers(); (large == nil) != (parentLarge == nil) {
+		if countChunks(t, set) != countChunks(t, parent) {
 			formChangeCount++
 		}
 	}
-	require.GreaterOrEqual(t, formChangeCount, 4)
+	require.GreaterOrEqual(t, formChangeCount, 20)
 }
 
 func TestTailsThatBranchConcurrentlyKeepTheirOwnItems(t *testing.T) {

@@ -2,6 +2,7 @@ package table
 
 import (
 	"bytes"
+	"iter"
 	"maps"
 	"math/rand/v2"
 	"slices"
@@ -11,13 +12,31 @@ import (
 	"github.com/quorate/quorate/api"
 )
 
+// forkableArray is what Array and DenseArray have in common.
+type forkableArray[A any] interface {
+	*A
+	Fork() A
+	Len() int
+	Get(index uint32) *int
+	Set(index uint32, value *int)
+	FindFreeIndex() uint32
+	SeekFreeIndex(first uint32) uint32
+	Seek(first uint32) (uint32, *int)
+	Ascend(first uint32) iter.Seq2[uint32, *int]
+}
+
 func TestArrayAgreesWithAMapAndLeavesItsParentIntact(t *testing.T) {
+	t.Run("Array", compareArrayWithMap[Array[int]])
+	t.Run("DenseArray", compareArrayWithMap[DenseArray[int]])
+}
+
+func compareArrayWithMap[A any, P forkableArray[A]](t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 1))
-	var array Array[int]
+	array := P(new(A))
 	expected := map[uint32]*int{}
 	for round := range 300 {
 		parent, parentExpected := array, maps.Clone(expected)
-		array = parent.Fork()
+		array = new(parent.Fork())
 		for range 5 {
 			index := random.Uint32N(1 << random.IntN(1+round/15))
 			switch random.IntN(3) {

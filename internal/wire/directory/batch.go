@@ -55,3 +55,23 @@ func (n *Node) replaceNested(edits []NestedEdit) *Node {
 	children := [2]*Node{n.children[0].replaceNested(edits[:leftCount]), n.children[1].replaceNested(edits[leftCount:])}
 	return &Node{kind: kindBranch, bit: n.bit, leafCount: n.leafCount, children: children}
 }
+
+// Search follows the path of one key a node at a time, so that its caller can overlap the cache misses of several searches.
+type Search struct {
+	// Node is the current node. It is nil in the empty trie.
+	Node   *Node
+	target path
+}
+
+// BeginSearch returns a search for key, at the root n.
+func (n *Node) BeginSearch(key string) Search { return Search{Node: n, target: computePath(key)} }
+
+// Advance moves to the next node, and returns its sibling. It returns nil if the search has ended.
+func (s *Search) Advance() (sibling *Node) {
+	if s.Node == nil || s.Node.kind != kindBranch {
+		return nil
+	}
+	side := s.target.getSide(s.Node.bit)
+	s.Node, sibling = s.Node.children[side], s.Node.children[side^1]
+	return sibling
+}

@@ -1,0 +1,93 @@
+package store
+
+import (
+	"github.com/quorate/quorate/internal/state/prefetch"
+	"github.com/quorate/quorate/internal/wire/directory"
+)
+
+// A write to a trie misses the cache at each node on its path, and at each sibling. These functions load the paths of a
+// job's writes one level at a time, so that the misses overlap. They affect no result.
+
+// maxPrefetchedWrites is the number of writes to one service or scope that are prefetched. Later ones share most nodes with those.
+const maxPrefetchedWrites = 8
+
+// prefetchSearches advances searches to their ends.
+func prefetchSearches(searches []directory.Search) {
+	for _, search := range searches {
+		prefetch.Object(search.Node)
+	}
+	for hasAdvanced := true; hasAdvanced; {
+		hasAdvanced = false
+		for index := range searches {
+			if sibling := searches[index].Advance(); sibling != nil {
+				prefetch.Object(searches[index].Node)
+				prefetch.Object(sibling)
+				hasAdvanced = true
+			}
+		}
+	}
+	for _, search := range searches {
+		if leaf := search.Node; leaf != nil {
+			prefetch.String(leaf.Key)
+			prefetch.Slice(leaf.Value)
+			prefetch.Object(leaf.Nested)
+		}
+	}
+}
+
+// prefetchPublications loads what preparePublication and PublishService read for at most directoryJobItemCount services.
+func prefetchPublications(services []*Service) {
+	for _, s := range services {
+		prefetch.Slice(s.publication.endpoints)
+		prefetch.Slice(s.publication.entries)
+		for r := range s.Config.ListSlotRevisions() {
+			prefetch.Object(&r.Template.names)
+		}
+	}
+	searches := make([]directory.Search, 0, directoryJobItemCount*maxPrefetchedWrites)
+	for _, s := range services {
+		for r := range s.Config.ListSlotRevisions() {
+			prefetch.Slice(r.Template.names)
+			prefetch.Slice(r.Template.attachments)
+		}
+		for _, entry := range s.publication.entries {
+			prefetch.Slice(entry.names)
+		}
+		for write, count := s.publication.pending, 0; write != nil && count < maxPrefetchedWrites; write, count = write.previous, count+1 {
+			searches = append(searches, s.publication.endpoints[0].endpoints.tries[0].BeginSearch(write.key))
+		}
+	}
+	for _, s := range services {
+		for r := range s.Config.ListSlotRevisions() {
+			for _, name := range r.Template.names {
+				prefetch.String(name.Scope)
+				prefetch.String(name.Name)
+			}
+		}
+	}
+	prefetchSearches(searches)
+}
+
+// prefetchScopeWrites loads what the writes to at most directoryJobItemCount scopes of root read.
+func prefetchScopeWrites(root *directory.Node, scopes []scopeWrites) {
+	scopeSearches := make([]directory.Search, 0, directoryJobItemCount)
+	for _, scope := range scopes {
+		scopeSearches = append(scopeSearches, root.BeginSearch(scope.scope))
+	}
+	prefetchSearches(scopeSearches)
+	searches := make([]directory.Search, 0, directoryJobItemCount*maxPrefetchedWrites)
+	for index, scope := range scopes {
+		for _, write := range scope.writes[:min(len(scope.writes), maxPrefetchedWrites)] {
+			if leaf := scopeSearches[index].Node; leaf != nil {
+				searches = append(searches, leaf.Nested.BeginSearch(write.name))
+			}
+		}
+	}
+	prefetchSearches(searches)
+	// Most names have one leaf.
+	for _, search := range searches {
+		if search.Node != nil && search.Node.Nested != nil {
+			prefetch.String(search.Node.Nested.Key)
+		}
+	}
+}
