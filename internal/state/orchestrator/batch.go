@@ -59,10 +59,7 @@ func needsRepair(s *store.Service, sl *store.Slot, class store.Readiness) bool {
 
 // fillBatches takes slots until the rollout has to wait, or none is outdated.
 func (c *rolloutController) fillBatches(s *store.Service) {
-	for r, takenCount := &s.Rollout, 0; r.Stage == store.StageScanning && c.work.hasBudget() && !c.closeGate(s); takenCount++ {
-		if takenCount > 0 && takenCount%store.RolloutLookahead == 0 {
-			c.store.PrefetchRollout(s)
-		}
+	for r := &s.Rollout; r.Stage == store.StageScanning && c.work.hasBudget() && !c.closeGate(s); {
 		number := cmp.Or(c.findUnreadyOutdatedSlot(s), c.findSupersededCanary(s))
 		if number == 0 {
 			number = c.advanceCursor(s)
@@ -126,6 +123,7 @@ func (c *rolloutController) advanceCursor(s *store.Service) uint32 {
 			sl.Phase == store.PhaseUnplaced && c.findWorkerForUpdate(s, index+1) != nil || !s.Config.IsCurrent(sl.Revision) && c.isStoppedByMove(s, index+1)) {
 			return index + 1
 		}
+		c.store.PrefetchRollout(s)
 		c.store.Block.Cost += 2 * slotReadCost
 		c.work.chargeVolumeReads()
 	}

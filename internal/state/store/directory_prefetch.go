@@ -8,7 +8,7 @@ import (
 // A write to a trie misses the cache at each node on its path, and at each sibling. These functions load the paths of a
 // job's writes one level at a time, so that the misses overlap. They affect no result.
 
-// maxPrefetchedWrites is the number of writes to one service or scope that are prefetched. Later ones share most nodes with those.
+// maxPrefetchedWrites is the number of writes to one service or scope that are prefetched together with those of others.
 const maxPrefetchedWrites = 8
 
 // prefetchSearches advances searches to their ends.
@@ -68,7 +68,8 @@ func prefetchPublications(services []*Service) {
 	prefetchSearches(searches)
 }
 
-// prefetchScopeWrites loads what the writes to at most directoryJobItemCount scopes of root read.
+// prefetchScopeWrites loads what the writes to at most directoryJobItemCount scopes of root read. It leaves the names
+// of a scope with many writes to prefetchNameWrites.
 func prefetchScopeWrites(root *directory.Node, scopes []scopeWrites) {
 	scopeSearches := make([]directory.Search, 0, directoryJobItemCount)
 	for _, scope := range scopes {
@@ -77,12 +78,25 @@ func prefetchScopeWrites(root *directory.Node, scopes []scopeWrites) {
 	prefetchSearches(scopeSearches)
 	searches := make([]directory.Search, 0, directoryJobItemCount*maxPrefetchedWrites)
 	for index, scope := range scopes {
-		for _, write := range scope.writes[:min(len(scope.writes), maxPrefetchedWrites)] {
-			if leaf := scopeSearches[index].Node; leaf != nil {
+		if leaf := scopeSearches[index].Node; leaf != nil && len(scope.writes) <= maxPrefetchedWrites {
+			for _, write := range scope.writes {
 				searches = append(searches, leaf.Nested.BeginSearch(write.name))
 			}
 		}
 	}
+	prefetchNames(searches)
+}
+
+// prefetchNameWrites loads what at most PrefetchBatchSize writes to the trie names read.
+func prefetchNameWrites(names *directory.Node, writes []nameWrite) {
+	searches := make([]directory.Search, 0, PrefetchBatchSize)
+	for _, write := range writes {
+		searches = append(searches, names.BeginSearch(write.name))
+	}
+	prefetchNames(searches)
+}
+
+func prefetchNames(searches []directory.Search) {
 	prefetchSearches(searches)
 	// Most names have one leaf.
 	for _, search := range searches {

@@ -2,6 +2,7 @@ package store
 
 import (
 	"slices"
+	"strings"
 
 	"github.com/quorate/quorate/internal/state/parallel"
 	"github.com/quorate/quorate/internal/wire/directory"
@@ -42,6 +43,24 @@ func (w *nameWrite) applyTo(names *directory.Node) *directory.Node {
 	return names.Set(w.name, nil, names.FindNested(w.name).Set(w.serviceKey, w.value, w.endpoints))
 }
 
+// applyNameWrites returns the trie names with writes, which it reorders. A network may have thousands of services, so it
+// copies the branches above several names only once.
+func applyNameWrites(names *directory.Node, writes []nameWrite) *directory.Node {
+	slices.SortStableFunc(writes, func(left, right nameWrite) int { return strings.Compare(left.name, right.name) })
+	edits := make([]directory.NestedEdit, 0, maxPrefetchedWrites)
+	for index, write := range writes {
+		if index%PrefetchBatchSize == 0 && len(writes) > maxPrefetchedWrites {
+			prefetchNameWrites(names, writes[index:min(index+PrefetchBatchSize, len(writes))])
+		}
+		if index == 0 || write.name != writes[index-1].name {
+			edits = append(edits, names.BeginEdit(write.name))
+		}
+		edit := &edits[len(edits)-1]
+		edit.Nested = edit.Nested.Set(write.serviceKey, write.value, write.endpoints)
+	}
+	return names.ApplyEdits(edits)
+}
+
 func (u *directoryUpdate) addWrite(scope string, write nameWrite) {
 	index, found := u.scopeIndexes[scope]
 	if !found {
@@ -75,9 +94,7 @@ func (u *directoryUpdate) apply(root *directory.Node, height uint64) *directory.
 	prefetchChunk := func(start, end int) { prefetchScopeWrites(root, u.scopes[start:end]) }
 	runInChunks(len(u.scopes), scopeUpdateCostUs, prefetchChunk, func(index int) {
 		edit := root.BeginEdit(u.scopes[index].scope)
-		for _, write := range u.scopes[index].writes {
-			edit.Nested = write.applyTo(edit.Nested)
-		}
+		edit.Nested = applyNameWrites(edit.Nested, u.scopes[index].writes)
 		edit.Nested.Seal(height)
 		edits[index] = edit
 	})

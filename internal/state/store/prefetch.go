@@ -70,13 +70,16 @@ func (st *Store) PrefetchTurns(indexes []uint32) {
 	st.prefetchReplacements(ids)
 }
 
-// RolloutLookahead is the number of slots that PrefetchRollout loads.
-const RolloutLookahead = 8
+// rolloutLookahead is the number of slots that PrefetchRollout loads.
+const rolloutLookahead = 8
 
-// PrefetchRollout loads what the replacement of the tasks in the slots after the cursor of s reads.
+// PrefetchRollout precedes each step of the cursor of s. In a large batch, some calls load the tasks of the next slots.
 func (st *Store) PrefetchRollout(s *Service) {
-	ids := make([]uint64, 0, RolloutLookahead)
-	for offset := range min(s.Rollout.BatchRemaining, RolloutLookahead) {
+	if s.Rollout.Cursor%rolloutLookahead != 0 || s.Rollout.BatchRemaining < rolloutLookahead {
+		return
+	}
+	ids := make([]uint64, 0, rolloutLookahead)
+	for offset := range uint32(rolloutLookahead) {
 		if sl := s.Slots.Get(uint32(s.Rollout.Cursor) + 1 + offset); sl != nil {
 			ids = append(ids, sl.TaskID)
 		}
@@ -106,11 +109,14 @@ func (s *Service) predictSlots() (first, count uint32) {
 	if r.Stage == StageScanning {
 		first = uint32(r.Cursor)
 	}
+	if r.BatchRemaining > 0 {
+		return first, min(r.BatchRemaining, rolloutLookahead) + 1
+	}
 	if s.IsBatchUnfinished() {
 		return first, 1
 	}
 	// A rollout also reads the slot after its batch.
-	return first, min(spec.GetBatchSize(s.GetRolloutPolicy()), RolloutLookahead) + 1
+	return first, min(spec.GetBatchSize(s.GetRolloutPolicy()), rolloutLookahead) + 1
 }
 
 // prefetchTaskRecords loads the worker and the probable record of each of at most PrefetchBatchSize ids. Both may be nil.
