@@ -24,7 +24,7 @@ func (st *Store) ListPrefetchedServices() iter.Seq[*Service] {
 	return listInBatches(&st.Services, prefetchServiceRecords)
 }
 
-func listInBatches[T any](all *table.Array[T], prefetchBatch func([]*T)) iter.Seq[*T] {
+func listInBatches[T any](all *table.DenseArray[T], prefetchBatch func([]*T)) iter.Seq[*T] {
 	return func(yield func(*T) bool) {
 		batch, remainingCount := make([]*T, 0, snapshotBatchSize), all.Len()
 		for _, record := range all.Ascend(0) {
