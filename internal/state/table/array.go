@@ -58,9 +58,3 @@ func (a *Array[T]) Seek(first uint32) (index uint32, value *T) {
 func (a *Array[T]) Ascend(first uint32) iter.Seq2[uint32, *T] {
 	return func(yield func(uint32, *T) bool) { a.tree.ascendLeaves(first, yield) }
 }
-
-// VisitChanges calls visit, in order, for each index whose entry in previous is another pointer than in a. One of the two can be
-// nil. If a descends from a fork of previous, the time depends only on the writes since then.
-func (a *Array[T]) VisitChanges(previous *Array[T], visit func(index uint32, previousValue, value *T)) {
-	a.tree.visitChangedLeaves(&previous.tree, visit)
-}

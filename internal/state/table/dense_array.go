@@ -135,3 +135,23 @@ func (a *DenseArray[T]) Ascend(first uint32) iter.Seq2[uint32, *T] {
 		}
 	}
 }
+
+// VisitChanges calls visit, in order, for each index whose entry in previous is another pointer than in a. One of the two can be
+// nil. It reads no group and no line that both share.
+func (a *DenseArray[T]) VisitChanges(previous *DenseArray[T], visit func(index uint32, previousValue, value *T)) {
+	for position := range max(len(a.groups), len(previous.groups)) {
+		if position < min(len(a.groups), len(previous.groups)) && a.groups[position] == previous.groups[position] {
+			continue
+		}
+		for start := uint32(position) * groupSize; start < uint32(position+1)*groupSize; start += lineSize {
+			if a.getLine(start) == previous.getLine(start) {
+				continue
+			}
+			for index := start; index < start+lineSize; index++ {
+				if previousValue, value := previous.Get(index), a.Get(index); previousValue != value {
+					visit(index, previousValue, value)
+				}
+			}
+		}
+	}
+}

@@ -144,42 +144,6 @@ func (t *radixTree[L]) findEndOfFullSubtree(index, leafCapacity uint32) uint32 {
 	return index
 }
 
-// visitChangedLeaves calls visit, in order, for each index whose leaf in previous is another pointer than in t. One of the two
-// can be nil. It skips the subtrees that both share.
-func (t *radixTree[L]) visitChangedLeaves(previous *radixTree[L], visit func(index uint32, previousLeaf, leaf *L)) {
-	indexBits := max(t.indexBits, previous.indexBits)
-	visitChangedSubtree(previous.extendRoot(indexBits), t.extendRoot(indexBits), indexBits, 0, visit)
-}
-
-// extendRoot returns a root for at least as many indexBits as t has.
-func (t *radixTree[L]) extendRoot(indexBits uint32) unsafe.Pointer {
-	root := t.root
-	for bits := t.indexBits; bits < indexBits; bits += radixBits {
-		root = unsafe.Pointer(&radixNode{children: [radixFanout]unsafe.Pointer{root}})
-	}
-	return root
-}
-
-func visitChangedSubtree[L any](previous, next unsafe.Pointer, subtreeBits, base uint32, visit func(uint32, *L, *L)) {
-	if previous == next {
-		return
-	}
-	if subtreeBits == 0 {
-		visit(base, (*L)(previous), (*L)(next))
-		return
-	}
-	getChild := func(link unsafe.Pointer, position uint32) unsafe.Pointer {
-		if link == nil {
-			return nil
-		}
-		return (*radixNode)(link).children[position]
-	}
-	shift := subtreeBits - radixBits
-	for position := range uint32(radixFanout) {
-		visitChangedSubtree(getChild(previous, position), getChild(next, position), shift, base|position<<shift, visit)
-	}
-}
-
 // ascendLeaves passes the leaves whose index is at least first to yield, in order, until that returns false.
 func (t *radixTree[L]) ascendLeaves(first uint32, yield func(uint32, *L) bool) {
 	if t.root != nil && uint64(first)>>t.indexBits == 0 {

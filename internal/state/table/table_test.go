@@ -58,17 +58,19 @@ func compareArrayWithMap[A any, P forkableArray[A]](t *testing.T) {
 			array.Len() != len(expected) || array.FindFreeIndex() != free {
 			t.Fatalf("round %d: the array or its parent differs from the map", round)
 		}
-		patched := maps.Clone(parentExpected)
-		array.VisitChanges(&parent, func(index uint32, previousValue, value *int) {
-			if previousValue == value || previousValue != parentExpected[index] {
-				t.Fatalf("round %d: VisitChanges has visited index %d with a wrong or unchanged value", round, index)
+		if dense, isDense := any(array).(*DenseArray[int]); isDense {
+			patched := maps.Clone(parentExpected)
+			dense.VisitChanges(any(parent).(*DenseArray[int]), func(index uint32, previousValue, value *int) {
+				if previousValue == value || previousValue != parentExpected[index] {
+					t.Fatalf("round %d: VisitChanges has visited index %d with a wrong or unchanged value", round, index)
+				}
+				if patched[index] = value; value == nil {
+					delete(patched, index)
+				}
+			})
+			if !maps.Equal(patched, expected) {
+				t.Fatalf("round %d: VisitChanges has omitted a change", round)
 			}
-			if patched[index] = value; value == nil {
-				delete(patched, index)
-			}
-		})
-		if !maps.Equal(patched, expected) {
-			t.Fatalf("round %d: VisitChanges has omitted a change", round)
 		}
 		for _, first := range []uint32{0, free / 2, free, free + 1} {
 			nextFree := first
