@@ -65,22 +65,7 @@ func (a application) WriteSnapshot(committed *blockState, writer io.Writer) erro
 	if err := a.archive.Flush(); err != nil {
 		return err
 	}
-	return committed.state.WriteSnapshot(&pausingWriter{output: writer})
-}
-
-// pausingWriter releases its processor after each snapshotPauseIntervalBytes. All managers write their snapshots at the same height, and
-// the runtime polls the network promptly only on an idle processor.
-type pausingWriter struct {
-	output          io.Writer
-	bytesSincePause int
-}
-
-func (w *pausingWriter) Write(data []byte) (int, error) {
-	if w.bytesSincePause += len(data); w.bytesSincePause >= snapshotPauseIntervalBytes {
-		w.bytesSincePause = 0
-		defer time.Sleep(snapshotWritePause)
-	}
-	return w.output.Write(data)
+	return committed.state.WriteSnapshot(&pausingWriter{output: writer, countRunnable: countRunnableGoroutines})
 }
 
 func (a application) ReadSnapshot(reader io.Reader, assignmentsRoot certificate.Hash) (blockExecution, error) {
