@@ -44,15 +44,6 @@ func TestWorkerThatReturnedDuringAnOutageKeepsItsTasks(t *testing.T) {
 	knownissue.ExpectFailure(t, "TASK-7", lo.Validate(lo.Contains(c.listTaskIDs(0), taskIDs[0]), "the task of the returned worker was replaced"))
 }
 
-func TestRenameAfterARemovalCannotSilentlyDropAGeneratedVolume(t *testing.T) {
-	c := newStoreCluster(t, 1)
-	c.applyOperations(buildMountingDeploy("db", 1, &api.Mount{Source: api.FormatImageVolumeName("db", "/mnt/0")}))
-	c.settleCopies()
-	c.applyOperations(buildRemoveService("db"))
-	result := c.executeIf("root", nil, buildMountingDeploy("postgres", 1))
-	knownissue.ExpectFailure(t, "LOSS-113", lo.Validate(result.Code != codeApplied, "the successor of db starts without its volume"))
-}
-
 func TestCopiesOfOneCommandStayWithinTheQuota(t *testing.T) {
 	c := newStoreCluster(t, 2)
 	c.applyOperations(buildAddBounded("shop", roleDeployer, "shop", &api.OperatorBounds{ReplicaQuota: 1}))

@@ -1,4 +1,4 @@
-# LOSS-113: an image without its `VOLUME` path was accepted after a rename or a removal (partly fixed)
+# LOSS-113: an image without its `VOLUME` path was accepted after a rename or a removal (inherent)
 
 **Found by** an independent tester of volumes (a model).
 
@@ -10,6 +10,10 @@
 
 **Cost.** A deploy that prunes a service with a generated volume and adds an unrelated one must be split in two, or state the path.
 
-**Tests.** `TestSuccessorMustStateWhetherItGetsAGeneratedVolume` and `TestServiceWithoutMountsCannotSilentlyReplaceOneWithAGeneratedVolume`.
+**Second fix, for a later command.** A removal now stores the service's repository and stack in its generated volumes. A new service with that repository and stack, or likewise without a stack, is rejected while such a volume is unused and it
+has no mount at its path. That covers a new version of an image that has dropped or moved the path, whatever the service's name.
 
-**What remains.** A service with another name and an image without the path, which a later command than the removal deploys, starts without the data. The managers cannot tell it from an unrelated service. The old volume remains. `TestRenameAfterARemovalCannotSilentlyDropAGeneratedVolume` is expected to fail.
+**Tests.** `TestSuccessorMustStateWhetherItGetsAGeneratedVolume`, `TestServiceWithoutMountsCannotSilentlyReplaceOneWithAGeneratedVolume` and `TestRenameAfterARemovalCannotSilentlyDropAGeneratedVolume`.
+
+**What no fix can reach.** A later service with another name, another repository and no mount at that path has nothing in common with the removed one. Its commands are byte for byte those of an unrelated service, which must
+be accepted, as the case "later, unrelated name" tests. The old volume remains. A removal below level 6 has stored no repository.

@@ -65,18 +65,6 @@ func TestRegionThatReturnsBeforeTheReplacementsAreReadyGetsItsReplicasBack(t *te
 	knownissue.ExpectFailure(t, "TASK-210", lo.Validate(counts["north"] == 2, "the regions have %v tasks, expected 2 in each", counts))
 }
 
-func TestServicesWithEqualTasksCannotSilentlyExchangeGeneratedVolumes(t *testing.T) {
-	s := newContainerSimulation(t, 3)
-	makeSpec := func(name, role string) *api.ServiceSpec {
-		service := makeImageVolumeSpec("shop", name, "postgres", "", "/data")
-		service.Labels = append(service.Labels, &api.Label{Key: "role", Value: role})
-		return service
-	}
-	s.deployTogether(makeSpec("a", "orders"), makeSpec("b", "users"))
-	err := s.tryDeployWithRemovals(nil, makeSpec("b", "orders"), makeSpec("a", "users"))
-	knownissue.ExpectFailure(t, "LOSS-131", lo.Validate(err != nil, "the exchange is accepted, so each role has the other's volume"))
-}
-
 func TestWorkerCannotHideACopyByReportingItsIDFirst(t *testing.T) {
 	s := newRestoreSimulation(level4Reporter{t})
 	s.deployAndSettle(makeMountingSpec("db", 1, namedText))

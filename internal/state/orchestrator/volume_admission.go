@@ -737,4 +737,7 @@ func (objectRules) recordCreation(*store.Service, *api.Cause) {}
 
 func (objectRules) recordDesiredState(*store.Service, *api.Cause) {}
 
-func (o objectRules) recordRemoval(s *store.Service) { o.stopStandbyTasksOf(s) }
+func (o objectRules) recordRemoval(s *store.Service) {
+	o.stopStandbyTasksOf(s)
+	o.recordRepository(s)
+}

@@ -209,7 +209,38 @@ func TestSuccessorMustStateWhetherItGetsAGeneratedVolume(t *testing.T) {
 	database, names := listSpecs(makeSpec("shop", "db", "postgres", "", "/data")), []string{"shop_db"}
 	disposable := &api.Mount{Target: "/data", Scope: api.MountScope_MOUNT_SCOPE_DISPOSABLE}
 	pair := listSpecs(makeSpec("shop", "a", "postgres:16", "", "/data"), makeSpec("shop", "b", "redis:7", "", "/data"))
+	// makeTwin differs from the other twins only in its label and its network, which has its name as an alias.
+	makeTwin := func(name, image, role, networkName, statedName string) *api.ServiceSpec {
+		service := makeSpec("shop", name, image, statedName, "/data")
+		service.Labels = append(service.Labels, &api.Label{Key: "role", Value: role})
+		service.Task.Networks = []*api.NetworkAttachment{{Name: networkName, Aliases: []string{name}}}
+		return service
+	}
+	twins := listSpecs(makeTwin("a", "postgres:16", "orders", "back", ""), makeTwin("b", "postgres:16", "users", "back", ""))
 	runIdentityCases(t, map[string]identityCase{
+		"exchanged names of twins, with a new tag": {
+			existing: twins, deployed: listSpecs(makeTwin("b", "postgres:17", "orders", "back", ""), makeTwin("a", "postgres:17", "users", "back", "")),
+			message: `service "shop_a" has used with this program and this value of "labels"`, keepsData: true,
+			remedy: listSpecs(makeTwin("b", "postgres:17", "orders", "back", "shop_a"), makeTwin("a", "postgres:17", "users", "back", "shop_b")),
+		},
+		"exchanged names of twins on two networks": {
+			existing: listSpecs(makeTwin("a", "postgres", "db", "front", ""), makeTwin("b", "postgres", "db", "back", "")),
+			deployed: listSpecs(makeTwin("b", "postgres", "db", "front", ""), makeTwin("a", "postgres", "db", "back", "")),
+			message:  `this value of "networks"`, keepsData: true,
+			remedy: listSpecs(makeTwin("b", "postgres", "db", "front", "shop_a"), makeTwin("a", "postgres", "db", "back", "shop_b")),
+		},
+		"twin takes the name of a removed one": {
+			existing: twins, pruned: []string{"shop_a"}, deployed: listSpecs(makeTwin("b", "postgres:16", "orders", "back", "")),
+			message: `service "shop_a" has used`, remedy: listSpecs(makeTwin("b", "postgres:16", "orders", "back", "shop_b")),
+		},
+		"update of both twins, and a third": {
+			existing: twins,
+			deployed: listSpecs(makeTwin("a", "postgres:17", "orders", "data", ""), makeTwin("b", "postgres:17", "accounts", "data", ""), makeTwin("c", "postgres:17", "mail", "data", "")),
+		},
+		"later rename, and a version without the path": {
+			existing: database, removed: names, deployed: listSpecs(makeSpec("shop", "new", "postgres:18", "", "/var")),
+			message: "a removed service with its image's repository", remedy: listSpecs(makeSpec("shop", "new", "postgres:18", "shop_db", "/data")), keepsData: true,
+		},
 		"rename without the path": {
 			existing: database, pruned: names, deployed: listSpecs(makeSpec("shop", "new", "v2", "")),
 			message: `the removed service "shop_db" has left`, remedy: listSpecs(makeSpec("shop", "new", "v2", "shop_db", "/data")), keepsData: true,

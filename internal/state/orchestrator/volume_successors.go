@@ -17,7 +17,7 @@ import (
 // serviceTransition is a service before and after a command. previous is nil for a new service, and next for a removed one.
 type serviceTransition struct{ previous, next *store.Service }
 
-// MayAbandonVolumes reports whether service is new, and an earlier one with its name has left generated volumes.
+// MayAbandonVolumes reports whether service is new, and an earlier one with its name or its image's repository has left generated volumes.
 func (o *Orchestrator) MayAbandonVolumes(service *api.ServiceSpec) bool {
 	if o.store.IsBelowLevel6() || service == nil || o.store.LookUpService(service.GetName()) != nil {
 		return false
@@ -25,7 +25,25 @@ func (o *Orchestrator) MayAbandonVolumes(service *api.ServiceSpec) bool {
 	for range o.store.Catalog.ListGeneratedPatterns(service, false) {
 		return true
 	}
+	for range o.store.Catalog.ListPatternsOfRepository(service) {
+		return true
+	}
 	return false
+}
+
+// recordRepository stores the repository of the removed service s in the first of each of its generated volumes.
+func (o objectRules) recordRepository(s *store.Service) {
+	if o.store.IsBelowLevel6() {
+		return
+	}
+	for _, b := range s.Config.Bindings {
+		v := o.store.Catalog.FindFirstVolume(b.Pattern)
+		if v != nil && v.Definition.Kind == api.VolumeKind_VOLUME_KIND_IMAGE_PATH && b.IsWriter {
+			next := v.CloneRecord()
+			next.LastRepository, next.LastStack = s.Config.Spec.GetTask().GetRepository(), s.Config.Spec.GetStack()
+			o.store.WriteVolume(next)
+		}
+	}
 }
 
 // checkSuccessors follows admitServices.
@@ -54,7 +72,11 @@ func (o objectRules) checkSuccessors(before *store.Store, changes []ServiceChang
 			return err
 		}
 	}
-	return cmp.Or(a.checkRemovedServices(transitions, created), a.checkExchanges(transitions))
+	err := cmp.Or(a.checkRemovedServices(transitions, created), a.checkExchanges(transitions))
+	for index := 0; err == nil && index < len(created); index++ {
+		err = a.checkRepository(created[index])
+	}
+	return err
 }
 
 // findAbandonedVolume returns the first volume with pattern if it has an instance, and no service mounts it after the command.
@@ -77,6 +99,8 @@ func (a *volumeAdmission) hasMountAt(s *store.Service, target string) bool {
 	return slices.ContainsFunc(mounts, func(mount *api.Mount) bool { return path.Clean(mount.GetTarget()) == target })
 }
 
+const deletionAlternative = "delete the volume of each slot with 'quorate volume rm'"
+
 func (a *volumeAdmission) rejectAbandonment(s *store.Service, pattern, target, owner, alternative string) error {
 	return rejectService(s, "it has no mount at %s, where %s has left its data in volume %s; to keep the data, mount that path with 'volume: NAME' and that name; "+
 		"to run without it, mount the path with the scope disposable, or first %s", spec.Quote(target), owner, a.nameVolume(pattern), alternative)
@@ -86,7 +110,7 @@ func (a *volumeAdmission) rejectAbandonment(s *store.Service, pattern, target, o
 func (a *volumeAdmission) checkNamesakes(s *store.Service) error {
 	for pattern := range a.before.Catalog.ListGeneratedPatterns(s.Config.Spec, false) {
 		if v := a.findAbandonedVolume(pattern); v != nil && !a.hasMountAt(s, v.Definition.Origin) {
-			return a.rejectAbandonment(s, pattern, v.Definition.Origin, "an earlier service with its name", "delete the volume of each slot with 'quorate volume rm'")
+			return a.rejectAbandonment(s, pattern, v.Definition.Origin, "an earlier service with its name", deletionAlternative)
 		}
 		if err := a.charge(0); err != nil {
 			return err
@@ -109,6 +133,19 @@ func (a *volumeAdmission) checkNamesakes(s *store.Service) error {
 	return nil
 }
 
+// checkRepository compares the new service s with the volumes that removed services with its image's repository have left in its stack.
+func (a *volumeAdmission) checkRepository(s *store.Service) error {
+	for pattern := range a.before.Catalog.ListPatternsOfRepository(s.Config.Spec) {
+		if v := a.findAbandonedVolume(pattern); v != nil && !a.hasMountAt(s, v.Definition.Origin) && a.scope.CoversVolume(pattern) {
+			return a.rejectAbandonment(s, pattern, v.Definition.Origin, "a removed service with its image's repository", deletionAlternative)
+		}
+		if err := a.charge(0); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // checkRemovedServices rejects a command that creates services, and removes one with a generated volume at a path that none of those mounts.
 func (a *volumeAdmission) checkRemovedServices(transitions []serviceTransition, created []*store.Service) error {
 	for _, t := range transitions {
@@ -126,43 +163,4 @@ func (a *volumeAdmission) checkRemovedServices(transitions []serviceTransition, 
 		}
 	}
 	return nil
-}
-
-// formatProgram returns the image without its tag, the command and the environment of s, or "" if s is nil or has no volume.
-func (a *volumeAdmission) formatProgram(s *store.Service) string {
-	if s == nil || len(s.Config.Bindings) == 0 {
-		return ""
-	}
-	task := s.Config.Spec.GetTask()
-	program := string(api.Encode(&api.TaskSpec{Image: task.GetRepository(), Command: task.GetCommand(), Env: task.GetEnv()}))
-	a.cost += mountCheckCost + len(program)>>6
-	return program
-}
-
-// checkExchanges rejects a command that passes the program of one service to another, if each has a generated volume at one path.
-// The volumes would stay with the names of the services.
-func (a *volumeAdmission) checkExchanges(transitions []serviceTransition) error {
-	if len(transitions) < 2 {
-		return nil
-	}
-	departed, nextPrograms := map[string]*store.Service{}, make([]string, len(transitions))
-	for index, t := range transitions {
-		if previous, next := a.formatProgram(t.previous), a.formatProgram(t.next); previous != next {
-			departed[previous], nextPrograms[index] = t.previous, next
-		}
-	}
-	for index, t := range transitions {
-		predecessor := departed[nextPrograms[index]]
-		if nextPrograms[index] == "" || predecessor == nil {
-			continue
-		}
-		for _, b := range t.next.Config.Bindings {
-			for _, earlier := range predecessor.Config.Bindings {
-				if a.cost++; b.Origin != "" && b.Origin == earlier.Origin && b.Mount.GetVolume() == "" && b.Pattern != earlier.Pattern && a.hadInstances(earlier.Pattern) {
-					return a.rejectAmbiguousMount(t.next, &b, earlier.Pattern, "service "+spec.Quote(predecessor.GetName())+" has used with this image, command and environment")
-				}
-			}
-		}
-	}
-	return a.charge(0)
 }

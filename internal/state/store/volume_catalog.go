@@ -112,7 +112,10 @@ func (v *VolumeObject) GetName() string {
 
 // CloneRecord returns a record that the caller may change, except for the elements of its lists.
 func (v *VolumeObject) CloneRecord() *statepb.VolumeRecord {
-	return &statepb.VolumeRecord{Id: v.Id, Definition: v.Definition, WriterServiceIds: v.WriterServiceIds, Users: v.Users, IsReported: v.IsReported}
+	return &statepb.VolumeRecord{
+		Id: v.Id, Definition: v.Definition, WriterServiceIds: v.WriterServiceIds, Users: v.Users, IsReported: v.IsReported,
+		LastRepository: v.LastRepository, LastStack: v.LastStack,
+	}
 }
 
 // CountVolumes returns the number of volumes.
@@ -152,6 +155,8 @@ func (st *Store) WriteVolume(record *statepb.VolumeRecord) (next *VolumeObject) 
 	default:
 		next = &VolumeObject{record, previous.SourceHash}
 	}
+	c.indexRepository(previous, -1)
+	c.indexRepository(next, 1)
 	if c.volumes.Set(record.Id-1, next); next != nil {
 		c.volumesByName.Set(next.GetName(), next)
 	}
@@ -173,14 +178,16 @@ func makeRelativeKey(stack, sourceOrOrigin, name string) string {
 	return stack + "\x00" + sourceOrOrigin + "\x00" + name
 }
 
-func (c *volumeCatalog) indexRelatives(definition *api.VolumeDefinition, delta int) {
-	add := func(key string) {
-		if count, _ := c.relatives.Get(key); count+delta == 0 {
-			c.relatives.Delete(key)
-		} else {
-			c.relatives.Set(key, count+delta)
-		}
+func (c *volumeCatalog) countRelative(key string, delta int) {
+	if count, _ := c.relatives.Get(key); count+delta == 0 {
+		c.relatives.Delete(key)
+	} else {
+		c.relatives.Set(key, count+delta)
 	}
+}
+
+func (c *volumeCatalog) indexRelatives(definition *api.VolumeDefinition, delta int) {
+	add := func(key string) { c.countRelative(key, delta) }
 	if definition.Name != definition.Source {
 		add(makeRelativeKey("", definition.Source, definition.Name))
 	}

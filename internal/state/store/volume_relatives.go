@@ -11,10 +11,12 @@ import (
 )
 
 // From feature level 6, two volumes are also relatives if they lead to one location, or if clients have generated them for
-// services whose names differ only in the stack. These constants take the place of the stack in their keys. No stack has such a name.
+// services whose names differ only in the stack, or that had one repository. These constants take the place of the stack in their keys. No stack has such a name.
 const (
 	locationRelation = "/"
 	serviceRelation  = "*"
+	// repositoryRelation precedes the stack.
+	repositoryRelation = "@"
 )
 
 // formatLocation returns the host directory, export or device to which definition leads, whatever its name, or "" if only its
@@ -79,6 +81,19 @@ func (c *volumeCatalog) ListGeneratedPatterns(service *api.ServiceSpec, includes
 			}
 		}
 	}
+}
+
+// indexRepository adds v, which may be nil, to the relatives of its last repository with delta 1, or removes it with -1.
+func (c *volumeCatalog) indexRepository(v *VolumeObject, delta int) {
+	if v != nil && v.LastRepository != "" {
+		c.countRelative(makeRelativeKey(repositoryRelation+v.LastStack, v.LastRepository, cmp.Or(v.Definition.Pattern, v.Definition.Name)), delta)
+	}
+}
+
+// ListPatternsOfRepository iterates over the names, with {{.Task.Slot}} unexpanded, of the generated volumes whose last
+// removed writer had the repository of service, and its stack or likewise none.
+func (c *volumeCatalog) ListPatternsOfRepository(service *api.ServiceSpec) iter.Seq[string] {
+	return c.ListPatterns(repositoryRelation+service.GetStack(), service.GetTask().GetRepository())
 }
 
 // FindFirstVolume returns the volume that slot 1 mounts under pattern, or nil.

@@ -930,9 +930,12 @@ type VolumeRecord struct {
 	// Includes every service of which a revision in use mounts the volume. An entry may outlast that use.
 	Users []*VolumeUser `protobuf:"bytes,4,rep,name=users,proto3" json:"users,omitempty"`
 	// The definition is from a marker, and no mount has stated it since. From feature level 6.
-	IsReported    bool `protobuf:"varint,30,opt,name=is_reported,json=isReported,proto3" json:"is_reported,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsReported bool `protobuf:"varint,30,opt,name=is_reported,json=isReported,proto3" json:"is_reported,omitempty"`
+	// For the generated volume of slot 1: the image without its tag, and the stack if any, of the last writer that was removed. From feature level 6.
+	LastRepository string `protobuf:"bytes,31,opt,name=last_repository,json=lastRepository,proto3" json:"last_repository,omitempty"`
+	LastStack      string `protobuf:"bytes,32,opt,name=last_stack,json=lastStack,proto3" json:"last_stack,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *VolumeRecord) Reset() {
@@ -998,6 +1001,20 @@ func (x *VolumeRecord) GetIsReported() bool {
 		return x.IsReported
 	}
 	return false
+}
+
+func (x *VolumeRecord) GetLastRepository() string {
+	if x != nil {
+		return x.LastRepository
+	}
+	return ""
+}
+
+func (x *VolumeRecord) GetLastStack() string {
+	if x != nil {
+		return x.LastStack
+	}
+	return ""
 }
 
 // VolumeUser is a service that mounts a volume.
@@ -1985,7 +2002,7 @@ const file_internal_wire_statepb_volume_proto_rawDesc = "" +
 	"\x10migration_cursor\x18\r \x01(\fR\x0fmigrationCursor\x12&\n" +
 	"\x0flast_restore_id\x18\x0e \x01(\x04R\rlastRestoreId\x12\x1d\n" +
 	"\n" +
-	"move_count\x18\x14 \x01(\x04R\tmoveCount\"\xd9\x01\n" +
+	"move_count\x18\x14 \x01(\x04R\tmoveCount\"\xa1\x02\n" +
 	"\fVolumeRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12<\n" +
 	"\n" +
@@ -1994,7 +2011,10 @@ const file_internal_wire_statepb_volume_proto_rawDesc = "" +
 	"\x12writer_service_ids\x18\x03 \x03(\x04R\x10writerServiceIds\x12,\n" +
 	"\x05users\x18\x04 \x03(\v2\x16.quorate.v1.VolumeUserR\x05users\x12\x1f\n" +
 	"\vis_reported\x18\x1e \x01(\bR\n" +
-	"isReported\"?\n" +
+	"isReported\x12'\n" +
+	"\x0flast_repository\x18\x1f \x01(\tR\x0elastRepository\x12\x1d\n" +
+	"\n" +
+	"last_stack\x18  \x01(\tR\tlastStack\"?\n" +
 	"\n" +
 	"VolumeUser\x12\x1d\n" +
 	"\n" +

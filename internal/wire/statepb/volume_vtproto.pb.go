@@ -244,6 +244,8 @@ func (m *VolumeRecord) CloneVT() *VolumeRecord {
 	r.Id = m.Id
 	r.Definition = m.Definition.CloneVT()
 	r.IsReported = m.IsReported
+	r.LastRepository = m.LastRepository
+	r.LastStack = m.LastStack
 	if rhs := m.WriterServiceIds; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -889,6 +891,12 @@ func (this *VolumeRecord) EqualVT(that *VolumeRecord) bool {
 		}
 	}
 	if this.IsReported != that.IsReported {
+		return false
+	}
+	if this.LastRepository != that.LastRepository {
+		return false
+	}
+	if this.LastStack != that.LastStack {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1981,6 +1989,24 @@ func (m *VolumeRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.LastStack) > 0 {
+		i -= len(m.LastStack)
+		copy(dAtA[i:], m.LastStack)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.LastStack)))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0x82
+	}
+	if len(m.LastRepository) > 0 {
+		i -= len(m.LastRepository)
+		copy(dAtA[i:], m.LastRepository)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.LastRepository)))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xfa
 	}
 	if m.IsReported {
 		i--
@@ -3141,6 +3167,14 @@ func (m *VolumeRecord) SizeVT() (n int) {
 	}
 	if m.IsReported {
 		n += 3
+	}
+	l = len(m.LastRepository)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	l = len(m.LastStack)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5347,6 +5381,70 @@ func (m *VolumeRecord) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsReported = bool(v != 0)
+		case 31:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastRepository", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.LastRepository = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 32:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastStack", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.LastStack = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
