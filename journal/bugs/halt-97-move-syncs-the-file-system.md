@@ -1,4 +1,4 @@
-# HALT-97: a move wrote back the target's whole file system (partly fixed)
+# HALT-97: a move wrote back the target's whole file system (inherent)
 
 **Found** in the analysis of [TEST-25](test-25-shared-file-system.md).
 
@@ -10,7 +10,9 @@ In TEST-25, 4.8 GiB took 38 s, and a probe's worst fsync rose from under 50 ms t
 **Fix.** The target keeps a descriptor of each file and directory that it changes, and syncs them in batches of 256: it starts the writeback of all, and then waits for each. It does the same for all that an earlier
 connection has left. Links and special files cannot be opened for an `fsync`. On XFS and on ext4 with a journal, it changes the access time of the copy's root and syncs that, which commits all earlier metadata.
 
-**What remains.** On other file systems, such as Btrfs, a pass that changes a link or a special file still ends with `syncfs`.
+On Btrfs, it commits the open transaction with `BTRFS_IOC_START_SYNC` and `BTRFS_IOC_WAIT_SYNC`, which unlike `syncfs` start no writeback of data. On ext4 without a journal, it syncs the block device, whose cache has only metadata.
+
+**What no fix can reach.** On any other file system, or without access to that block device, a pass that changes a link or a special file still ends with `syncfs`. Linux has no other general call that makes such an inode durable.
 
 **Rejected.** Syncing by path at the end of a pass holds no descriptors, but the kernel can forget a failed write of a file that nobody has open. `sync_file_range` with one commit of the journal would save a flush for each
 file, but its manual promises no durability.
@@ -23,6 +25,4 @@ file, but its manual promises no durability.
 | One file of 512 MiB | 0.65 to 1.2 s | 0.25 to 0.32 s |
 
 **Tests.** `TestPassLeavesTheDirtyPagesOfOtherProgramsAlone`. `TestTargetHasEachConfirmedPassAfterAPowerLoss` mounts a copy of the target's disk image after each pass, and fails without the `fsync` of the files.
-It does not fail without the commit of the journal, because the other syncs of the same pass commit that too.
-
-**Test of the remainder.** `TestPassWithALinkLeavesOtherDirtyPagesAloneWithoutAJournal` is expected to fail. It uses ext4 without a journal.
+On ext4 it does not fail without the commit of the journal, because the other syncs of the same pass commit that too. It and `TestPassWithALinkLeavesOtherDirtyPagesAlone` run on ext4 with and without a journal, and on Btrfs.

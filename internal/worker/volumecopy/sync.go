@@ -3,9 +3,6 @@ package volumecopy
 import (
 	"errors"
 	"fmt"
-	"os"
-	"path/filepath"
-	"strings"
 	"sync"
 
 	"golang.org/x/sys/unix"
@@ -83,13 +80,7 @@ func (q *syncQueue) syncAll(r *root) error {
 		return err
 	}
 	q.hasUnsyncableChange = false
-	if !r.hasSequentialJournal() {
-		err = unix.Syncfs(r.descriptor)
-	} else if err = unix.UtimesNanoAt(r.descriptor, "", []unix.Timespec{{Nsec: unix.UTIME_NOW}, {Nsec: unix.UTIME_OMIT}}, unix.AT_EMPTY_PATH); err == nil {
-		// The new access time follows all earlier changes in the journal.
-		err = unix.Fsync(r.descriptor)
-	}
-	if err != nil {
+	if err := r.commitMetadata(); err != nil {
 		return fmt.Errorf("sync the received links and special files: %w", err)
 	}
 	return nil
@@ -100,17 +91,4 @@ func (q *syncQueue) close() {
 	for _, descriptor := range q.descriptors {
 		closeDescriptor(descriptor)
 	}
-}
-
-// hasSequentialJournal reports whether the fsync of a changed directory commits all earlier changes of metadata on the file system
-// of r. That holds for XFS, and for ext4 with a journal.
-func (r *root) hasSequentialJournal() bool {
-	var fileSystem unix.Statfs_t
-	var status unix.Stat_t
-	if unix.Fstatfs(r.descriptor, &fileSystem) != nil || fileSystem.Type != unix.EXT4_SUPER_MAGIC || unix.Fstat(r.descriptor, &status) != nil {
-		return fileSystem.Type == unix.XFS_SUPER_MAGIC
-	}
-	device, linkErr := os.Readlink(fmt.Sprintf("/sys/dev/block/%d:%d", unix.Major(status.Dev), unix.Minor(status.Dev)))
-	task, err := os.ReadFile(filepath.Join("/sys/fs/ext4", filepath.Base(device), "journal_task"))
-	return linkErr == nil && err == nil && !strings.HasPrefix(string(task), "<none>")
 }
