@@ -17,17 +17,19 @@ A wrapper in the container that expects an end marker was not built: it needs a 
 and whose signal is `SIGSTOP`. The close of either socket signals that owner. A message in the pair holds the connection to the engine, so the engine sees its end only after the signal.
 The next agent kills the stopped group.
 
-The kernel sends that signal only if the agent is root or has the process's user, and ignores `CAP_KILL`. These ways for the packaged agent, which is not root, were rejected by reading:
+**Third fix, for an agent that is not root.** The kernel sends that signal only if root or the process's user has set the owner, and ignores `CAP_KILL`. The agent therefore sets it on a thread with the effective user ID 0, and discards
+that thread. The packaged unit has `CAP_SETUID` for that, which adds nothing to its access to the engine. An agent without it refuses a command with input and without a terminal. These other ways were rejected by reading:
 
 - `PTRACE_O_EXITKILL` acts only after the kernel has closed the agent's descriptors, reaches only the traced process, and takes its debugger's place.
 - The engine could hold the descriptor in a request that it never reads. That depends on its HTTP server, and leaks a connection for each session.
 - The descriptor store of systemd would be a third mechanism, for a unit that already kills only the agent.
 
-**Test.** `TestCrashOfTheAgentDoesNotEndTheInputOfACommand`, `TestKillOfTheAgentAndItsRelayDoesNotEndTheInputOfACommand`, `TestGuardStopsTheProcessBeforeItsInputEnds`,
+**Test.** `TestCrashOfTheAgentDoesNotEndTheInputOfACommand`, `TestKillOfTheAgentAndItsRelayDoesNotEndTheInputOfACommand`, `TestGuardStopsTheProcessBeforeItsInputEnds`, `TestGuardOfThePackagedAgentStopsAProcessOfAnotherUser`,
 `TestRelayKeepsTheConnectionOpenWithoutTheAgent`, `TestDeathOfTheRelayIsAnErrorAndLeavesTheInputOpen`.
 
 **Cost.** One process and two sockets for each session, and one more copy of its output.
 
-**What remains.** A kill of the agent and the relay together still ends the input if the agent is not root (`TestKillOfTheAgentAndTheRelayLeavesTheInputOpen`, which is expected to fail).
-The packaged unit kills only the agent, except with `systemctl kill`. So does such a kill for a reader in another process group, and in the milliseconds before the engine has reported the PID.
+**What remains.** A kill of the agent and the relay together still ends the input of a reader in another process group, and of a command in the milliseconds before the engine has reported its PID
+(`TestKillOfTheAgentAndTheRelayLeavesTheInputOpen`, which is expected to fail). The kernel signals one group that is known in advance, and both cases lack that. The same holds for an agent in a user namespace, whose root is not the kernel's.
+The packaged unit kills only the agent, except with `systemctl kill`.
 A stop or a kill of Docker Engine 20.10 with live restore did not end the input, in one trial of each.

@@ -115,8 +115,11 @@ func (d *Driver) StartProcess(ctx context.Context, taskID uint64, command taskex
 	if err != nil {
 		return nil, err
 	}
-	if !hasKillCapability() {
+	if !hasCapability(unix.CAP_KILL) {
 		return nil, errors.New("the worker needs root or CAP_KILL, without which it could not end the process")
+	}
+	if command.HasInput && command.Terminal == nil && os.Geteuid() != 0 && !hasCapability(unix.CAP_SETUID) {
+		return nil, errors.New("the worker needs root or CAP_SETUID, without which its crash could end the input of the process early")
 	}
 	p := &execProcess{driver: d, task: t, hasTerminal: command.Terminal != nil}
 	size := client.ConsoleSize{Height: uint(command.Terminal.GetRows()), Width: uint(command.Terminal.GetColumns())}
@@ -167,10 +170,11 @@ func (p *execProcess) attachThroughRelay(ctx context.Context, size client.Consol
 	return err
 }
 
-func hasKillCapability() bool {
+// hasCapability reports whether the agent has capability, which is below 32.
+func hasCapability(capability int) bool {
 	var sets [2]unix.CapUserData
 	err := unix.Capget(&unix.CapUserHeader{Version: unix.LINUX_CAPABILITY_VERSION_3}, &sets[0])
-	return err == nil && sets[0].Effective&(1<<unix.CAP_KILL) != 0
+	return err == nil && sets[0].Effective&(1<<capability) != 0
 }
 
 // waitForStart tells a process from the engine's failure to start one, which it reports as output and an exit code.

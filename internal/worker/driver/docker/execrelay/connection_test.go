@@ -11,6 +11,7 @@ import (
 
 	"github.com/samber/lo"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 
 	"github.com/quorate/quorate/internal/verify/knownissue"
 	"github.com/quorate/quorate/internal/verify/prerequisite"
@@ -66,6 +67,9 @@ func TestGuardStopsTheProcessBeforeItsInputEnds(t *testing.T) {
 	for _, closeOrder := range [][]int{{0, 1}, {1, 0}, nil} {
 		command := exec.CommandContext(t.Context(), prerequisite.RequireProgram(t, "sleep"), "1000")
 		command.Dir, command.SysProcAttr = t.TempDir(), &syscall.SysProcAttr{Setsid: true}
+		if os.Getenv(unprivilegedVariable) != "" {
+			command.SysProcAttr.Credential = &syscall.Credential{Uid: 1, NoSetGroups: true}
+		}
 		require.NoError(t, command.Start())
 		connection, engine := startRelay(t)
 		guard := lo.Must(connection.GuardInput(command.Process.Pid))
@@ -88,7 +92,24 @@ func TestGuardStopsTheProcessBeforeItsInputEnds(t *testing.T) {
 	}
 }
 
-// This is the case of an agent that is not root, for which InputGuard has no effect.
+// unprivilegedVariable is set in a test process that has the user and the capabilities of the packaged agent.
+const unprivilegedVariable = "QUORATE_TEST_UNPRIVILEGED"
+
+func TestGuardOfThePackagedAgentStopsAProcessOfAnotherUser(t *testing.T) {
+	if os.Geteuid() != 0 {
+		prerequisite.SkipMissing(t, "a change of the user needs root")
+	}
+	require.Regexp(t, `(?m)^AmbientCapabilities=.*CAP_SETUID`, string(lo.Must(os.ReadFile("../../../../../packaging/systemd/docker.conf"))))
+	command := exec.CommandContext(t.Context(), "/proc/self/exe", "-test.run=^TestGuardStopsTheProcessBeforeItsInputEnds$", "-test.v")
+	command.Env, command.SysProcAttr = append(os.Environ(), unprivilegedVariable+"=1"), &syscall.SysProcAttr{
+		Credential: &syscall.Credential{Uid: 65534}, AmbientCaps: []uintptr{unix.CAP_KILL, unix.CAP_SETUID, unix.CAP_DAC_OVERRIDE},
+	}
+	output, err := command.CombinedOutput()
+	require.NoError(t, err, "%s", output)
+	require.Contains(t, string(output), "--- PASS")
+}
+
+// This is what a reader sees that has left the process group of its command, which InputGuard does not stop.
 func TestKillOfTheAgentAndTheRelayLeavesTheInputOpen(t *testing.T) {
 	connection, engine := startRelay(t)
 	lo.Must(io.WriteString(connection, "partial"))
