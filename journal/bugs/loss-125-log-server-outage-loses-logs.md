@@ -7,10 +7,14 @@
 **Cause.** The engine starts the log driver again to read the cache of a stopped container. After that error, the agent removed the container with the only
 local copy.
 
-**Fix.** The agent keeps the container, and retries for two minutes. After that it marks the gap in the log, so that `service logs` warns and exits with 1.
+**Fix.** If the engine fails to return the output of a stopped container, the agent reads the files of that cache itself. It needs no server for that, and the removal does not wait.
+An agent that cannot reach those files keeps the container, and retries for two minutes. After that it marks the gap in the log, so that `service logs` warns and exits with 1.
 
-**Tests.** `TestRemovalWaitsForOutputThatTheEngineCannotRead` in `internal/worker/driver/docker`.
+Keeping the container until the server returns would need no files. Each restart of a failing task would then leave one, without a bound, and each would block the removal of its volumes.
 
-**Cost.** The removal of such a container, and with it an offline restart, can take two minutes longer.
+**Tests.** `TestOutputOfATaskThatExitsWhileItsLogServerIsDownIsKept`, with a real engine, and `TestRemovalWaitsForOutputThatTheEngineCannotRead`.
 
-**What remains.** A longer outage still loses the lines that nobody had read. `TestOutputOutlastsALongOutageOfTheLogServer` is expected to fail.
+**Cost.** The agent depends on the name and the format of the engine's cache, which were tested with release 20.10. If the files have another name, it retries as before.
+
+**What remains.** An agent with neither root nor `CAP_DAC_OVERRIDE`, or without the engine's data directory, still loses the unread lines after a longer outage. `TestOutputOutlastsALongOutageOfTheLogServer` is expected to fail.
+The engine does not cache a line that the log driver has failed to send, so the lines that a task writes during the outage reach neither the server nor the agent.

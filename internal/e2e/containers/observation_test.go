@@ -1,6 +1,7 @@
 package containers
 
 import (
+	"io"
 	"net"
 	"path/filepath"
 	"testing"
@@ -33,4 +34,21 @@ func TestLogDriversAndStatisticsBesideAManagerThatForgesStatus(t *testing.T) {
 	m.expectFailure("service update web --log-driver none", "service logs")
 	m.expectSuccess("service update web --log-opt max-size=1m --log-driver json-file --args print=second --restart-delay 1h --detach", "")
 	m.waitForOutput("service logs web", "second")
+}
+
+func TestOutputOfATaskThatExitsWhileItsLogServerIsDownIsKept(t *testing.T) {
+	f := newFixture(t, 1)
+	f.pushBusybox()
+	socketPath := filepath.Join(t.TempDir(), "s")
+	syslog := lo.Must(net.ListenPacket("unixgram", socketPath))
+	go func() { _, _ = io.Copy(io.Discard, syslog.(*net.UnixConn)) }()
+	f.expectSuccess("grant add report log-driver:syslog", "")
+	// The second line has several parts in the engine's cache.
+	f.expectExitCode("quorate service create --name report --update-monitor 100ms --restart-condition none --log-driver syslog --log-opt syslog-address=unixgram://"+socketPath+
+		` REGISTRY/busybox sh -c 'echo first; printf "%040000d\n" 7; echo error >&2; until [ -e /tmp/exit ]; do sleep 0.1; done; exit 3'`, 0, "")
+	require.NoError(t, syslog.Close())
+	_ = f.newShellCommand("quorate task exec report.1 sh -c ': >/tmp/exit'").Run()
+	f.waitForOutput("service ps report", "exit status 3")
+	f.expectExitCode("quorate service logs --raw report | tr -s 0 | sort", 0, "^07\nerror\nfirst\n$")
+	f.expectExitCode("quorate service logs --raw report | wc -c", 0, "^40013\n$")
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/quorate/quorate/internal/verify/knownissue"
 )
 
+// The fake engine has no files, like one whose data directory the agent cannot read.
 func TestOutputOutlastsALongOutageOfTheLogServer(t *testing.T) {
 	e := newFakeEngine(t)
 	c := e.launchTask(createTask(1))

@@ -139,8 +139,8 @@ func (d *Driver) openLog(t *task) (*os.File, error) {
 	return os.OpenFile(d.logs.Claim(t.getIdentity()), os.O_RDWR|os.O_CREATE|os.O_APPEND, 0o600)
 }
 
-// saveOutput copies the output of a container before its removal. An error asks for another attempt. The engine needs the task's log
-// server to read the output of a stopped container, so its errors count until deadline.
+// saveOutput copies the output of a container before its removal. An error asks for another attempt. An agent that cannot read the
+// engine's log cache needs the task's log server, so the engine's errors count until deadline.
 func (d *Driver) saveOutput(ctx context.Context, t *task, deadline time.Time) error {
 	err := d.copyOutput(ctx, t)
 	if err == nil || client.IsErrConnectionFailed(err) || errdefs.IsInternal(err) && time.Now().Before(deadline) {
@@ -179,7 +179,7 @@ func (c *outputCursor) writeGap(output *bufio.Writer) {
 
 func (d *Driver) appendMessages(ctx context.Context, t *task, options client.ContainerLogsOptions, hasExited bool) error {
 	cursor := &t.output
-	messages, err := d.getEngine().ContainerLogs(ctx, t.containerID, options)
+	messages, err := d.openMessages(ctx, t, options, hasExited)
 	// After a conflict, the container is being removed.
 	if err != nil && (errdefs.IsConflict(err) || ignoreNotFound(err) == nil) {
 		if !cursor.hasCopied {
