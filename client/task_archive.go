@@ -165,7 +165,8 @@ func (s *stagedFiles) discard() {
 }
 
 // writeArchive writes the file or directory at source under name, without owners. It follows source if that is a symbolic link.
-func writeArchive(output io.Writer, source, name string, reportSkip func(name string)) error {
+// stageFile returns the name of the entry for each one that is no directory.
+func writeArchive(output io.Writer, source, name string, stageFile func(name string) string, reportSkip func(name string)) error {
 	source, err := filepath.EvalSymlinks(source)
 	if err != nil {
 		return err
@@ -185,6 +186,8 @@ func writeArchive(output io.Writer, source, name string, reportSkip func(name st
 		case info.Mode().Type()&^(fs.ModeDir|fs.ModeSymlink) != 0:
 			reportSkip(entryPath)
 			return nil
+		case !info.IsDir():
+			entryName = stageFile(entryName)
 		}
 		return writeArchiveEntry(writer, entryPath, entryName, info)
 	})

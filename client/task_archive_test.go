@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"os"
 	"os/exec"
+	"path"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -142,7 +143,7 @@ func TestCopiedDirectoryReplacesNoFileOrSymbolicLink(t *testing.T) {
 		target := t.TempDir()
 		require.NoError(t, errors.Join(os.WriteFile(target+"/file", []byte("old"), 0o600), os.Mkdir(target+"/data", 0o700), os.Symlink("data", target+"/link")))
 		var archive bytes.Buffer
-		require.NoError(t, writeArchive(&archive, source, name, nil))
+		require.NoError(t, writeArchive(&archive, source, name, path.Clean, nil))
 		command := exec.CommandContext(t.Context(), "tar", "-x", "-o", "-f", "-", "-C", target)
 		command.Stdin = &archive
 		output, err := command.CombinedOutput()
@@ -165,7 +166,7 @@ func TestBusyBoxReadsTheSizeOfAFileOf8GiB(t *testing.T) {
 	name := strings.Repeat("long-", 40) + "näme"
 	require.NoError(t, errors.Join(os.WriteFile(source+"/"+name, nil, 0o600), os.Truncate(source+"/"+name, 8<<30)))
 	reader, writer := io.Pipe()
-	go func() { writer.CloseWithError(writeArchive(writer, source, ".", nil)) }()
+	go func() { writer.CloseWithError(writeArchive(writer, source, ".", path.Clean, nil)) }()
 	defer reader.Close()
 	command := exec.CommandContext(t.Context(), busybox, "tar", "-t", "-v", "-f", "-")
 	command.Stdin = io.LimitReader(reader, 64<<10)

@@ -82,7 +82,7 @@ func (c *Client) readArchive(
 	ended := make(chan struct{})
 	go func() {
 		defer close(ended)
-		writer.CloseWithError(c.runTar(ctx, task, options, nil, writer, "-c", "-f", "-", "-C", directory, "./"+name))
+		writer.CloseWithError(c.runTar(ctx, task, options, nil, writer, "tar", "-c", "-f", "-", "-C", directory, "./"+name))
 	}()
 	err := read(reader)
 	cancel()
@@ -91,8 +91,8 @@ func (c *Client) readArchive(
 	return err
 }
 
-// CopyToTask copies the file or directory at localPath into a running container whose image has tar, with the rules of CopyFromTask.
-// Symbolic links below a directory are copied as links.
+// CopyToTask copies the file or directory at localPath into a running container whose image has tar, sh, mv and rm, with the rules of
+// CopyFromTask. Symbolic links below a directory are copied as links.
 func (c *Client) CopyToTask(ctx context.Context, task *api.TaskReference, localPath, taskPath string, options CopyOptions) error {
 	if taskPath == "" || localPath == "" {
 		return errors.New("a path of the copy is empty")
@@ -116,15 +116,15 @@ func (c *Client) CopyToTask(ctx context.Context, task *api.TaskReference, localP
 		}
 	}
 	reader, writer := io.Pipe()
-	ended := make(chan struct{})
+	ended, staging := make(chan struct{}), newTaskStaging()
 	go func() {
 		defer close(ended)
-		writer.CloseWithError(writeArchive(writer, localPath, name, options.reportSkip))
+		writer.CloseWithError(writeArchive(writer, localPath, name, staging.addFile, options.reportSkip))
 	}()
-	err = c.runTar(ctx, task, options, reader, nil, "-x", "-o", "-f", "-", "-C", directory)
+	err = c.runTar(ctx, task, options, reader, nil, "sh", "-c", stagedExtraction, "tar", "-x", "-o", "-f", "-", "-C", directory)
 	_ = reader.Close()
 	<-ended
-	return err
+	return c.finishStaging(ctx, task, options, directory, staging, err)
 }
 
 // requiresDirectory reports whether target can only be the path of a directory.
@@ -133,7 +133,7 @@ func requiresDirectory(target string) bool {
 	return name == "" || name == "." || name == ".."
 }
 
-// isTaskDirectory uses tar, because the image need not have another program. It stops tar after the first entry.
+// isTaskDirectory runs tar, which tells a missing directory from an inaccessible one. It stops tar after the first entry.
 func (c *Client) isTaskDirectory(ctx context.Context, task *api.TaskReference, taskPath string, options CopyOptions) (bool, error) {
 	options.OnSkip, options.OnChange = nil, nil
 	err := c.readArchive(ctx, task, taskPath, ".", options, func(archive io.Reader) error {

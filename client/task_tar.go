@@ -76,12 +76,13 @@ func (m *tarMessages) checkExitCode(exitCode int) error {
 	return &m.failure
 }
 
-func (c *Client) runTar(ctx context.Context, task *api.TaskReference, options CopyOptions, input io.Reader, output io.Writer, arguments ...string) error {
+// runTar runs command, which is tar or executes it.
+func (c *Client) runTar(ctx context.Context, task *api.TaskReference, options CopyOptions, input io.Reader, output io.Writer, command ...string) error {
 	messages := &tarMessages{options: options}
 	exitCode, err := c.Exec(ctx, task, ExecOptions{
 		// GNU tar takes further options from TAR_OPTIONS, and would replace escape sequences in the names that it is given.
 		// Its messages must not be translated.
-		Command: append([]string{"tar"}, arguments...), Environment: []string{"TAR_OPTIONS=--no-unquote", "LC_MESSAGES=C", "LC_ALL="},
+		Command: command, Environment: []string{"TAR_OPTIONS=--no-unquote", "LC_MESSAGES=C", "LC_ALL="},
 		User: options.User, Manager: options.Manager, Stdin: input, Stdout: output, Stderr: messages,
 	})
 	if err != nil {

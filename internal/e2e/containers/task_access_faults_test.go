@@ -124,3 +124,22 @@ func TestPauseOfTheAgentLeavesTheOutputOfACommandComplete(t *testing.T) {
 		check()
 	}
 }
+
+func TestInterruptedCopyToATaskKeepsTheEarlierFiles(t *testing.T) {
+	f := newFixture(t, 1)
+	f.pushBusybox()
+	f.expectSuccess("service create --name web --update-monitor 100ms REGISTRY/busybox nc -ll -p 9000", "")
+	const name = `tree/"-it's a"`
+	f.expectExitCode("mkdir tree && echo old >"+name+" && echo old >tree/large && quorate task cp tree web.1:/tmp", 0, "^$")
+	f.expectExitCode("echo new >"+name+" && truncate -s 1G tree/large", 0, "^$")
+	command := f.newShellCommand("exec quorate task cp tree web.1:/tmp")
+	require.NoError(t, command.Start())
+	f.waitUntil("the start of the large file", func() bool {
+		return f.newShellCommand(`quorate task exec web.1 sh -c 'ls -lR /tmp/tree /tmp/tree/.q*' | grep -Eq ' [0-9]{6,} .*large'`).Run() == nil
+	})
+	require.NoError(t, command.Process.Signal(syscall.SIGTERM))
+	require.Error(t, command.Wait())
+	const inspection = `quorate task exec web.1 sh -c 'cd /tmp/tree && ls -A && cat ./-* && sha256sum large'`
+	f.expectExitCode(inspection, 0, "^-it's a\nlarge\nold\n01d09d19c2139a46")
+	f.expectExitCode("echo old >tree/large && quorate task cp tree web.1:/tmp && "+inspection, 0, "^-it's a\nlarge\nnew\n01d09d19c2139a46")
+}
