@@ -1,4 +1,4 @@
-# SEC-70: a worker without service networks ran its tasks without isolation (partly fixed)
+# SEC-70: a worker without service networks ran its tasks without isolation
 
 Found by a reader of the manual (a model).
 
@@ -10,8 +10,13 @@ Found by a reader of the manual (a model).
 
 Refusing all tasks would exclude rootless engines and SELinux. A bridge for each task would exhaust the engine's default address pools at about 30 tasks.
 
-**Test.** `TestDockerContainersOutsideTheRouterCannotReachEachOther`, with a real engine.
+**Second fix, for an engine with `--iptables=false`.** Such an engine accepts the option and does not enforce it. Its API does not state that setting, but the setting turns off the masquerading of the default bridge. Unless that bridge
+masquerades, the agent isolates each container behind its gate: it marks the container's port of the bridge as isolated, and adds a routing rule that prohibits forwarding from the bridge to its own subnet. If it cannot, the task fails
+before its command runs, and the error names the remedy.
 
-**Cost.** One more request to the engine for each such task. Running containers stay on the default bridge until they are replaced.
+A bridge for each task would not help there, because the machine forwards between bridges.
 
-**What remains.** The engine enforces the option with its firewall rules, so one that runs with `--iptables=false` does not. The agent does not detect that. `scripts/reproduce SEC-70` runs `bridge-without-iptables-is-open.sh`, which is expected to fail.
+**Tests.** `TestDockerContainersOutsideTheRouterCannotReachEachOther` and `TestTasksOnTheIsolatedBridgeOfAnEngineWithoutAFirewallCannotReachEachOther`, with real engines.
+
+**Cost.** One more request to the engine for each such task. Running containers stay as they are until they are replaced. An engine with `--ip-masq=false` or `--bridge=none` counts as one without a firewall, so an agent
+without service networks runs no task on it unless it has the network capabilities of the packaged unit. The rule outlasts its bridge until the next boot.

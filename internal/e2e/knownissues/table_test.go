@@ -27,8 +27,6 @@ var knownIssues = []knownIssue{
 	{id: "NET-96", scripts: []script{{path: "containers/route-in-use-is-dropped.sh"}}},
 	{id: "NET-97", scripts: []script{{path: "containers/dead-task-regains-traffic.sh"}}},
 	{id: "NET-98", scripts: []script{{path: "containers/new-client-misses-stopped-agent.sh"}}},
-	{id: "SEC-70", scripts: []script{{path: "containers/bridge-without-iptables-is-open.sh"}}},
-	{id: "LOSS-142", scripts: []script{{path: "containers/failed-copy-leaves-partial-file.sh"}}},
 	{id: "CLIENT-75", scripts: []script{{path: "containers/port-handover-is-silent.sh"}}},
 	{id: "TASK-215", scripts: []script{{path: "containers/log-cache-ignores-limits.sh"}}},
 	{id: "NET-39", scripts: []script{{path: "containers/engine-shows-no-traffic.sh"}}},

@@ -21,6 +21,7 @@ import (
 	"github.com/moby/moby/api/types/container"
 	"github.com/moby/moby/api/types/events"
 	"github.com/moby/moby/api/types/image"
+	"github.com/moby/moby/api/types/network"
 	"github.com/moby/moby/api/types/system"
 	"github.com/moby/moby/api/types/volume"
 	"github.com/samber/lo"
@@ -196,11 +197,13 @@ func (e *fakeEngine) addRoutes() {
 		}
 	}
 	e.routes = map[string]func(*http.Request) (int, any){
-		"GET /info":             func(*http.Request) (int, any) { return http.StatusOK, e.info },
-		"GET /version":          func(*http.Request) (int, any) { return http.StatusNotFound, "page not found" },
-		"POST /images/create":   func(*http.Request) (int, any) { return http.StatusInternalServerError, "connection refused" },
-		"GET /distribution/":    func(*http.Request) (int, any) { return http.StatusUnauthorized, "unauthorized" },
-		"GET /networks":         func(*http.Request) (int, any) { return http.StatusOK, []any{} },
+		"GET /info":           func(*http.Request) (int, any) { return http.StatusOK, e.info },
+		"GET /version":        func(*http.Request) (int, any) { return http.StatusNotFound, "page not found" },
+		"POST /images/create": func(*http.Request) (int, any) { return http.StatusInternalServerError, "connection refused" },
+		"GET /distribution/":  func(*http.Request) (int, any) { return http.StatusUnauthorized, "unauthorized" },
+		"GET /networks": func(*http.Request) (int, any) {
+			return http.StatusOK, []network.Network{{Name: network.NetworkBridge, Options: map[string]string{masqueradeOption: "true"}}}
+		},
 		"POST /networks/create": func(*http.Request) (int, any) { return http.StatusCreated, struct{}{} },
 		"DELETE /images/":       func(*http.Request) (int, any) { return http.StatusOK, []any{} },
 		"GET /images/json": func(*http.Request) (int, any) {

@@ -14,6 +14,7 @@ import (
 	"github.com/docker/cli/opts"
 	"github.com/moby/moby/api/types/container"
 	"github.com/moby/moby/api/types/mount"
+	"github.com/moby/moby/api/types/network"
 	"github.com/moby/moby/client"
 	"golang.org/x/sys/unix"
 
@@ -32,6 +33,8 @@ type gatedCommand struct {
 	gate.Command
 	// routerVersion is 0 for a task without an attachment.
 	routerVersion uint64
+	// unfilteredBridge is the container's bridge if the engine may not isolate it, and otherwise nil.
+	unfilteredBridge *network.Network
 }
 
 // errGateInvisible means that the engine has another mount namespace, as for an agent in a container.

@@ -25,6 +25,7 @@ const (
 	isolatedBridgeLabel = "quorate.isolated"
 	// interContainerOption is the option of the engine's bridge driver that permits traffic between the containers of a bridge.
 	interContainerOption = "com.docker.network.bridge.enable_icc"
+	masqueradeOption     = "com.docker.network.bridge.enable_ip_masquerade"
 	// isolatedBridgePrefixLength gives a bridge more addresses than the 1,023 ports that Linux permits.
 	isolatedBridgePrefixLength = 20
 )
@@ -35,7 +36,7 @@ var isolatedBridgeRange = netip.MustParsePrefix("198.18.0.0/15")
 
 // inheritedBridgeOptions hold the engine's --mtu, --ip and --ip-masq, which it applies only to its default bridge.
 var inheritedBridgeOptions = []string{
-	"com.docker.network.driver.mtu", "com.docker.network.bridge.host_binding_ipv4", "com.docker.network.bridge.enable_ip_masquerade",
+	"com.docker.network.driver.mtu", "com.docker.network.bridge.host_binding_ipv4", masqueradeOption,
 }
 
 // isolatedBridgeMutex keeps concurrent preparations from creating a bridge each.
@@ -43,24 +44,33 @@ var isolatedBridgeMutex sync.Mutex
 
 // attachToIsolatedBridge sets the network of a container without an attachment, unless that is the host's. It looks the bridge up
 // each time, because `docker network prune` removes an unused one.
-func (d *Driver) attachToIsolatedBridge(ctx context.Context, host *container.HostConfig) error {
+func (d *Driver) attachToIsolatedBridge(ctx context.Context, t *task, host *container.HostConfig) error {
 	if host.NetworkMode.IsHost() {
 		return nil
 	}
-	name, err := d.ensureIsolatedBridge(ctx)
+	bridge, err := d.ensureIsolatedBridge(ctx)
 	if err != nil {
 		return fmt.Errorf("the worker has no service networks, and the engine cannot isolate the container on a bridge: %s", describeEngineError(err))
 	}
-	host.NetworkMode = container.NetworkMode(name)
+	switch host.NetworkMode = container.NetworkMode(bridge.Name); {
+	case provesFirewall(bridge):
+	case t.command == nil:
+		return fmt.Errorf("the engine may lack a firewall, and the worker cannot isolate a container without a gate; %s", firewallRemedy)
+	default:
+		// Only the engine knows a subnet from its address pools.
+		inspected, err := d.getEngine().NetworkInspect(ctx, bridge.ID, client.NetworkInspectOptions{})
+		t.command.unfilteredBridge = &inspected.Network.Network
+		return err
+	}
 	return nil
 }
 
-func (d *Driver) ensureIsolatedBridge(ctx context.Context) (name string, _ error) {
+func (d *Driver) ensureIsolatedBridge(ctx context.Context) (network.Network, error) {
 	isolatedBridgeMutex.Lock()
 	defer isolatedBridgeMutex.Unlock()
 	listed, err := d.getEngine().NetworkList(ctx, client.NetworkListOptions{})
 	if err != nil {
-		return "", err
+		return network.Network{}, err
 	}
 	options := map[string]string{interContainerOption: "false"}
 	for _, bridge := range listed.Items {
@@ -71,20 +81,20 @@ func (d *Driver) ensureIsolatedBridge(ctx context.Context) (name string, _ error
 	for _, bridge := range listed.Items {
 		hasOptions := maps.Equal(lo.PickByKeys(bridge.Options, append(lo.Keys(options), inheritedBridgeOptions...)), options)
 		if bridge.Labels[isolatedBridgeLabel] != "" && hasOptions {
-			return bridge.Name, nil
+			return bridge.Network, nil
 		}
 	}
 	addressing, err := d.selectBridgeAddressing(ctx, listed.Items)
 	if err != nil {
-		return "", err
+		return network.Network{}, err
 	}
 	// The options of a network are immutable, so other settings of the engine need another bridge. Engines before 25 accept two networks
 	// with one name, which is then ambiguous.
-	name = fmt.Sprintf("quorate-isolated-%s-%08x", d.owner, crc32.ChecksumIEEE(fmt.Append(nil, options)))
-	_, err = d.getEngine().NetworkCreate(ctx, name, client.NetworkCreateOptions{
+	name := fmt.Sprintf("quorate-isolated-%s-%08x", d.owner, crc32.ChecksumIEEE(fmt.Append(nil, options)))
+	created, err := d.getEngine().NetworkCreate(ctx, name, client.NetworkCreateOptions{
 		Driver: "bridge", Options: options, IPAM: addressing, Labels: map[string]string{isolatedBridgeLabel: "true"},
 	})
-	return name, err
+	return network.Network{ID: created.ID, Name: name, Options: options}, err
 }
 
 // selectBridgeAddressing returns nil if the engine has configured address pools. Otherwise it returns the first subnet of isolatedBridgeRange

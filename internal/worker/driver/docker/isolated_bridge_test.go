@@ -28,13 +28,13 @@ func TestIsolatedBridgeFollowsTheEngineSettings(t *testing.T) {
 		}
 	})
 	ensureBridge := func(expectedCount int) (newest network.Network) {
-		name, err := e.ensureIsolatedBridge(t.Context())
+		bridge, err := e.ensureIsolatedBridge(t.Context())
 		require.NoError(t, err)
 		e.configure(func() {
 			require.Len(t, networks, 1+expectedCount)
 			newest = networks[expectedCount]
 		})
-		require.Equal(t, newest.Name, name)
+		require.Equal(t, newest.Name, bridge.Name)
 		return newest
 	}
 	first := ensureBridge(1)

@@ -147,7 +147,7 @@ func (d *Driver) createContainer(t *task, request driver.Task, image *localImage
 	if t.Attachment != nil {
 		err = d.attachTask(ctx, t, &options)
 	} else {
-		err = d.attachToIsolatedBridge(ctx, options.HostConfig)
+		err = d.attachToIsolatedBridge(ctx, t, options.HostConfig)
 	}
 	if err != nil {
 		return err
