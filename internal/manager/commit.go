@@ -100,7 +100,7 @@ func (m *Manager) runReceiptLoop(ctx context.Context) {
 		} else if m.dispatcher.HasRevokedLogReaders() {
 			m.dispatcher.PushRevocations()
 		}
-		if m.witness.HasUnsettledWorkers() {
+		if m.witness.HasUnsettledWorkers() || m.witness.HasWaitingConditions(m.states.GetLatest().State) {
 			m.reportSignal.Notify()
 		}
 	}

@@ -19,22 +19,29 @@ type forwarder struct {
 	connections     *fairshare.Quota[certificate.PublicKey]
 	keyDials, bytes *fairshare.Rate[certificate.PublicKey]
 	allDials        *rate.Limiter
+	// onBacklog is called when allDials refuses a worker.
+	onBacklog func(now time.Time)
 }
 
-func newForwarder(monitor *fairshare.Monitor) *forwarder {
+func newForwarder(monitor *fairshare.Monitor, onBacklog func(time.Time)) *forwarder {
 	type key = certificate.PublicKey
 	return &forwarder{
 		connections: fairshare.NewQuota[key](monitor.NewResource("forwarded_connections"), forwardedConnectionLimits),
 		keyDials:    fairshare.NewRate[key](fairshare.Resource{}, forwardedDialLimits),
 		bytes:       fairshare.NewRate[key](monitor.NewResource("forwarded_bytes"), forwardedByteLimits),
 		allDials:    rate.NewLimiter(maxForwardedDialsPerSecond, maxForwardedDialsPerSecond),
+		onBacklog:   onBacklog,
 	}
 }
 
 // admitWorker takes one of the connections of key, unless it fails.
 func (f *forwarder) admitWorker(key certificate.PublicKey) error {
 	now := time.Now()
-	if f.keyDials.GetDelay(key, now) > 0 || !f.allDials.Allow() {
+	if f.keyDials.GetDelay(key, now) > 0 {
+		return errors.New("the worker's rate of forwarded connections is exceeded")
+	}
+	if !f.allDials.Allow() {
+		f.onBacklog(now)
 		return errors.New("the rate of forwarded connections is exceeded")
 	}
 	f.keyDials.Charge(key, 1, now)

@@ -87,9 +87,9 @@ const votedBlockTimeout = 200 * time.Millisecond
 
 // The connections that a manager forwards for workers.
 const (
-	// maxForwardedDialsPerSecond keeps those that stay silent, which have this manager's source address, below half of the
-	// target's slots for pending connections.
-	maxForwardedDialsPerSecond = 40
+	// Connections that stay silent need 5 s at maxForwardedDialsPerSecond to fill the target's slots for pending ones. The target
+	// then evicts the oldest without a delay, and no other dialer waits that long for its handshake.
+	maxForwardedDialsPerSecond = 200
 	forwardedDialTimeout       = 3 * time.Second
 	// minForwardedChunkCost is the number of bytes that is charged for a smaller message.
 	minForwardedChunkCost = 1 << 10
@@ -97,7 +97,7 @@ const (
 
 var (
 	// Each connection buffers at most 272 KiB.
-	forwardedConnectionLimits = fairshare.QuotaLimits{Total: 1024, KeyLimit: 4}
+	forwardedConnectionLimits = fairshare.QuotaLimits{Total: 4096, KeyLimit: 4}
 	forwardedDialLimits       = fairshare.RateLimits{KeyPerSecond: 0.5, KeyBurst: 4}
 	forwardedByteLimits       = fairshare.RateLimits{TotalPerSecond: 32 << 20, KeyPerSecond: 4 << 20, KeyBurst: 1 << 20}
 )

@@ -164,7 +164,7 @@ func New(config Config) (*Manager, error) {
 		reportSignal:  wait.NewSignal(),
 		statusSignal:  wait.NewSignal(),
 	}
-	m.resources, m.forwarder = newResources(m.throttling), newForwarder(m.throttling)
+	m.resources, m.forwarder = newResources(m.throttling), newForwarder(m.throttling, m.witness.RecordForwardingBacklog)
 	if config.Now == nil {
 		m.config.Now = (&slewedClock{getWallTime: config.GetWallTime, getClusterTimeMs: m.getClusterTimeMs, logger: config.Logger}).getTime
 	}

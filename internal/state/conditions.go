@@ -3,6 +3,8 @@ package state
 import (
 	"slices"
 
+	"github.com/samber/lo"
+
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/state/spec"
@@ -11,7 +13,7 @@ import (
 
 // copyConditions returns the conditions of a report that are within the limits, without unknown fields.
 func (c witnessController) copyConditions(conditions []*statepb.WorkerCondition) (copies []*statepb.WorkerCondition) {
-	for _, condition := range statepb.LimitConditions(conditions, c.IsBelowLevel5()) {
+	for _, condition := range statepb.LimitConditions(conditions, c.getSchemaLevel()) {
 		if condition != nil && condition.SizeVT() <= c.getFormat().maxConditionBytes {
 			copies = append(copies, c.getContextRules().copyCondition(condition))
 		}
@@ -43,10 +45,14 @@ func copyTunnel(tunnel *api.WorkerTunnel) *api.WorkerTunnel {
 // for each worker: two pairs of managers that hold different ones would otherwise change the worker twice in every block.
 func (c witnessController) applyConditions(reporters [certificate.ManagerCount]*statepb.Reporter) {
 	isApplied := map[string]bool{}
+	var byWorker [certificate.ManagerCount]map[string][]*statepb.WorkerCondition
+	for index := 1; index < len(reporters); index++ {
+		byWorker[index] = lo.GroupBy(reporters[index].GetWorkerConditions(), func(condition *statepb.WorkerCondition) string { return string(condition.WorkerKey) })
+	}
 	for index, first := range reporters {
 		for _, condition := range first.GetWorkerConditions() {
-			if !isApplied[string(condition.WorkerKey)] && slices.ContainsFunc(reporters[index+1:], func(second *statepb.Reporter) bool {
-				return slices.ContainsFunc(second.GetWorkerConditions(), condition.EqualVT)
+			if !isApplied[string(condition.WorkerKey)] && slices.ContainsFunc(byWorker[index+1:], func(second map[string][]*statepb.WorkerCondition) bool {
+				return slices.ContainsFunc(second[string(condition.WorkerKey)], condition.EqualVT)
 			}) {
 				c.orchestrator.SetWorkerCondition(condition)
 				isApplied[string(condition.WorkerKey)] = !c.IsBelowLevel6()

@@ -63,10 +63,10 @@ func TestRemovalOfManyWorkersWithVolumesIsLimitedByTheScanCost(t *testing.T) {
 }
 
 func TestOneReportConfirmsAsManyStoresAsItsBytesAllow(t *testing.T) {
-	for address, expectedCount := range map[string]int{"": statepb.Level5MaxReportConditions, strings.Repeat("a", 700): 18} {
+	for address, expectedCount := range map[string]int{"": statepb.Level6MaxReportConditions, strings.Repeat("a", 700): 73} {
 		c := newCluster(t)
 		report := &statepb.Report{}
-		for index := range 2 * statepb.Level5MaxReportConditions {
+		for index := range statepb.Level6MaxReportConditions + 10 {
 			operation := buildAddContainerWorker(fmt.Sprint("w", index))
 			c.applyOperations(operation)
 			report.WorkerConditions = append(report.WorkerConditions, &statepb.WorkerCondition{

@@ -44,7 +44,7 @@ type Reporter struct {
 }
 
 // Run signs a report every clockReportInterval. It signs one sooner, but at most every statusUpdateReportInterval,
-// when status updates are waiting and the reportWindow has space.
+// when status updates or a backlog of worker conditions are waiting, and the reportWindow has space.
 func (r *Reporter) Run(ctx context.Context) {
 	timer := time.NewTimer(0)
 	defer timer.Stop()
@@ -76,21 +76,26 @@ func (r *Reporter) Run(ctx context.Context) {
 		}
 		// The clock keeps the sequence above uncommitted reports that were signed before a restart.
 		sequence = max(sequence+1, committedSequence+1, uint64(max(0, r.Now().UnixMicro())))
+		hasNewConditions, isSmall := r.Witness.AdvanceConditions(committed.State), omission.hasExpired(time.Now())
+		liveness := r.Witness.GetLiveness(time.Now())
+		if isSmall {
+			liveness.Conditions = statepb.LimitConditions(liveness.Conditions, smallReportConditionLevel)
+		}
 		volumes := r.Witness.CollectVolumeUpdates(witness.Draft{
 			Committed: committed.State, Signer: status.Index, Sequence: sequence, ProposedSequence: proposedSequence,
-			IsSmall:              omission.hasExpired(time.Now()),
+			IsSmall: isSmall, ConditionCount: len(liveness.Conditions),
 			ReducedStatusUpdates: validity.MaxReportStatusUpdates - r.Deferral.updateLimit(committed.Checkpoint.Height, time.Now()),
 			MaxExits:             getExitLimit(committed.State.Fleet().CountWorkers(), time.Since(lastCollectedAt)),
 		}, time.Now())
 		statusUpdates := r.Witness.CollectStatusUpdates(volumes.Remainder)
 		lastCollectedAt = time.Now()
-		if window.recordReport(sequence, len(statusUpdates)+volumes.NewCount); isDue || len(statusUpdates)+volumes.NewCount > 0 {
+		if window.recordReport(sequence, len(statusUpdates)+volumes.NewCount); isDue || hasNewConditions || len(statusUpdates)+volumes.NewCount > 0 {
 			report := &statepb.Report{Sequence: sequence, StatusUpdates: statusUpdates, VolumeUpdates: volumes.Updates, Height: committed.Checkpoint.Height}
 			report.IsStatusIncomplete = r.Witness.IsStatusIncomplete(volumes.Remainder)
 			if !committed.State.IsBelowLevel3() {
 				report.RoundTripsUs = r.Replica.ListRoundTrips(status.Trust.Current().Epoch())
 			}
-			r.Witness.AdvanceConditions(committed.State)
+			report.UnresponsiveWorkers, report.ResponsiveWorkers, report.WorkerConditions = liveness.UnresponsiveWorkers, liveness.ResponsiveWorkers, liveness.Conditions
 			r.publishReport(status, report, committed.State.ActiveFeatureLevel())
 			omission.recordReport(sequence)
 			timer.Reset(clockReportInterval)
@@ -116,8 +121,6 @@ func getExitLimit(workerCount int, elapsed time.Duration) int {
 func (r *Reporter) publishReport(status replica.Status, report *statepb.Report, featureLevel uint32) {
 	report.ClockMs = r.Now().UnixMilli()
 	report.FeatureLevel, report.IsDegraded = state.FeatureLevel, r.IsDegraded()
-	liveness := r.Witness.GetLiveness(time.Now())
-	report.UnresponsiveWorkers, report.ResponsiveWorkers, report.WorkerConditions = liveness.UnresponsiveWorkers, liveness.ResponsiveWorkers, liveness.Conditions
 	signed, err := encodeOwnReport(status.Index, report, featureLevel)
 	if err != nil {
 		r.invalidReportLog.Do(func() { r.Logger.Error("left observations out of an invalid report", "error", err) })

@@ -27,20 +27,42 @@ type conditionBacklog struct {
 func (b *conditionBacklog) selectConditions(committed *state.State) []*statepb.WorkerCondition {
 	selected, remaining := slices.Clone(b.ofRemovedWorkers), b.ofWorkers
 	b.ofWorkers = b.ofWorkers[:0]
-	for ; len(remaining) > 0 && len(selected) < statepb.Level5MaxReportConditions; remaining = remaining[1:] {
+	for limits := statepb.GetConditionLimits(committed.ActiveFeatureLevel()); len(remaining) > 0 && len(selected) < limits.Count; remaining = remaining[1:] {
 		if next := remaining[0]; committed.Fleet().NeedsCondition(next.index, next.condition) {
 			selected, b.ofWorkers = append(selected, next.condition), append(b.ofWorkers, next)
 		}
 	}
 	b.ofWorkers = append(b.ofWorkers, remaining...)
-	return statepb.LimitConditions(selected, committed.IsBelowLevel5())
+	return statepb.LimitConditions(selected, committed.ActiveFeatureLevel())
 }
 
-// AdvanceConditions replaces the conditions of GetLiveness that committed has by further ones of the last scan.
-func (w *Witness) AdvanceConditions(committed *state.State) {
+// AdvanceConditions replaces the conditions of GetLiveness that committed has by further ones of the last scan, and reports whether it has.
+func (w *Witness) AdvanceConditions(committed *state.State) (hasAdvanced bool) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	if len(w.conditions.ofRemovedWorkers)+len(w.conditions.ofWorkers) > len(w.liveness.Conditions) {
+	if hasAdvanced = w.canAdvanceConditions(committed); hasAdvanced {
 		w.liveness.Conditions = w.conditions.selectConditions(committed)
 	}
+	return hasAdvanced
+}
+
+// canAdvanceConditions examines only the first and the last condition of the report, because each commit calls it.
+func (w *Witness) canAdvanceConditions(committed *state.State) bool {
+	backlog, count := w.conditions.ofWorkers, len(w.liveness.Conditions)-len(w.conditions.ofRemovedWorkers)
+	isApplied := func(reported indexedCondition) bool {
+		return !committed.Fleet().NeedsCondition(reported.index, reported.condition)
+	}
+	return count > 0 && len(backlog) > count && (isApplied(backlog[0]) || isApplied(backlog[count-1]))
+}
+
+// HasWaitingConditions reports whether AdvanceConditions would make room for further conditions.
+func (w *Witness) HasWaitingConditions(committed *state.State) bool {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return w.canAdvanceConditions(committed)
+}
+
+// countExtraConditionFields returns the fields of conditionCount conditions that a report must take from its status updates.
+func countExtraConditionFields(conditionCount int) int {
+	return max(0, conditionCount-statepb.Level5MaxReportConditions) * conditionFields
 }

@@ -21,6 +21,8 @@ const (
 	statusUpdateFramingBytes = 3
 	// statusUpdateFields is the number of fields that a status update can add to a report.
 	statusUpdateFields = 7
+	// conditionFields is the same for a worker condition. Those of statepb.Level5MaxReportConditions fit beside all status updates.
+	conditionFields = 24
 	// The volume updates of a report take their fields, and in a small report their bytes, from the status updates.
 	maxReportVolumeUpdateBytes   = 96 << 10
 	smallReportVolumeUpdateBytes = 6 << 10
@@ -48,6 +50,8 @@ const (
 	// show that the worker itself is overloaded, and make that its heartbeat timeout.
 	lateHeartbeatGap        = streampb.HeartbeatInterval + lateReplyDelay
 	overloadedWorkerTimeout = 30 * time.Second
+	// forwardingLeaseTimeout is how long a worker may lack its lease while this manager refuses forwarded connections for their rate.
+	forwardingLeaseTimeout = time.Minute
 
 	// agentTakeoverDelay is how long an agent must have sent no heartbeat before another may use its key.
 	agentTakeoverDelay = streampb.LeaseDuration + streampb.HeartbeatInterval
@@ -58,7 +62,7 @@ const (
 	// minConditionInterval is the shortest time from one change of a worker's condition to the report of the next.
 	minConditionInterval = time.Second
 	// maxBacklogConditions is the number of conditions that one scan collects.
-	maxBacklogConditions = 16 * statepb.Level5MaxReportConditions
+	maxBacklogConditions = 8 * statepb.Level6MaxReportConditions
 	// maxAgentDescriptionBytes keeps the resulting condition within the limit of every feature level.
 	maxAgentDescriptionBytes = statepb.Level2MaxConditionBytes - 38
 

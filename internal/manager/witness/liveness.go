@@ -67,7 +67,7 @@ func (w *Witness) ScanWorkers(committed *state.State, now time.Time) (isOverload
 			if lastSeenAge <= recentHeartbeatAge && permitsLease(observed.unresponsiveManagers) && len(result.ResponsiveWorkers) < validity.MaxReportWorkers {
 				result.ResponsiveWorkers = append(result.ResponsiveWorkers, index)
 			}
-		} else if observed.isUnresponsive(timeout, observedAge, now) && len(result.UnresponsiveWorkers) < validity.MaxReportWorkers {
+		} else if w.overload.isUnresponsive(observed, timeout, observedAge, now) && len(result.UnresponsiveWorkers) < validity.MaxReportWorkers {
 			result.UnresponsiveWorkers = append(result.UnresponsiveWorkers, index)
 		}
 		if lastSeenAge <= recentHeartbeatAge {

@@ -11,8 +11,16 @@ import (
 // heartbeats. A minority that does postpones only its own evictions. A majority postpones all, as it would by being
 // down.
 
-// overload holds when a majority of the workers, and when a large group of them, last had late replies.
-type overload struct{ majorityLateAt, groupLateAt time.Time }
+// overload holds when a majority of the workers, and when a large group of them, last had late replies, and when
+// workers last had to wait for this manager to forward their connections.
+type overload struct{ majorityLateAt, groupLateAt, forwardingBacklogAt time.Time }
+
+// RecordForwardingBacklog notes that workers which lack a lease may be waiting for this manager, which is no fault of theirs.
+func (w *Witness) RecordForwardingBacklog(now time.Time) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.overload.forwardingBacklogAt = now
+}
 
 // recordLateWorkers reports whether lateCount of workerCount workers extend any timeout.
 func (o *overload) recordLateWorkers(lateCount, workerCount int, now time.Time) bool {
@@ -47,11 +55,15 @@ func (w *Witness) recordHeartbeatGap(observed *observation, now time.Time) {
 	}
 }
 
-// isUnresponsive reports whether a worker that has been observed for observedAge has exceeded timeout, or the timeouts of an overloaded one.
-func (o *observation) isUnresponsive(timeout, observedAge time.Duration, now time.Time) bool {
+// isUnresponsive reports whether a worker that has been observed for observedAge has been silent or without a lease for timeout,
+// or for as long as an overload explains.
+func (o *overload) isUnresponsive(observed *observation, timeout, observedAge time.Duration, now time.Time) bool {
 	silenceTimeout, leaseTimeout := timeout, timeout
-	if earlierAt := o.lateHeartbeatsAt[1]; !earlierAt.IsZero() && o.lastSeenAt.Sub(earlierAt) < overloadedWorkerTimeout {
+	if now.Sub(o.forwardingBacklogAt) < forwardingLeaseTimeout {
+		leaseTimeout = max(timeout, forwardingLeaseTimeout)
+	}
+	if earlierAt := observed.lateHeartbeatsAt[1]; !earlierAt.IsZero() && observed.lastSeenAt.Sub(earlierAt) < overloadedWorkerTimeout {
 		silenceTimeout, leaseTimeout = max(timeout, overloadedWorkerTimeout), overloadHeartbeatTimeout
 	}
-	return min(observedAge, now.Sub(o.lastSeenAt)) >= silenceTimeout || min(observedAge, now.Sub(o.reachedQuorumAt)) >= leaseTimeout
+	return min(observedAge, now.Sub(observed.lastSeenAt)) >= silenceTimeout || min(observedAge, now.Sub(observed.reachedQuorumAt)) >= leaseTimeout
 }

@@ -1,10 +1,12 @@
 package witness
 
 import (
+	"cmp"
 	"slices"
 	"testing"
 	"time"
 
+	"github.com/samber/lo"
 	"github.com/stretchr/testify/require"
 
 	"github.com/quorate/quorate/certificate"
@@ -67,4 +69,19 @@ func TestManagersOwnPausesExtendNoTimeout(t *testing.T) {
 		f.runSecond(func(int) *workerpb.Heartbeat { return &workerpb.Heartbeat{} })
 	}
 	require.Zero(t, f.observations[f.keys[0]].lateHeartbeatsAt)
+}
+
+func TestForwardingBacklogPostponesOnlyTheTimeoutOfWorkersThatAreHeard(t *testing.T) {
+	f := newScannedFleet(t, 2)
+	startedAt, timeouts := f.now.Add(time.Second), map[uint32]time.Duration{}
+	for len(timeouts) < 2 {
+		f.executeReports(certificate.ManagerCount, nil)
+		f.RecordForwardingBacklog(f.now)
+		for _, index := range f.runSecond(func(index int) *workerpb.Heartbeat {
+			return lo.Ternary(index == 0, &workerpb.Heartbeat{UnresponsiveManagers: 0b1100}, nil)
+		}).UnresponsiveWorkers {
+			timeouts[index] = cmp.Or(timeouts[index], f.now.Sub(startedAt))
+		}
+	}
+	require.Equal(t, map[uint32]time.Duration{0: forwardingLeaseTimeout, 1: streampb.HeartbeatTimeout}, timeouts)
 }

@@ -36,6 +36,8 @@ type Draft struct {
 	IsSmall bool
 	// ReducedStatusUpdates is subtracted from validity.MaxReportStatusUpdates.
 	ReducedStatusUpdates int
+	// ConditionCount is the number of the report's worker conditions.
+	ConditionCount int
 	// VolumeUpdateBytes is the size of the report's volume updates.
 	VolumeUpdateBytes int
 	// MaxExits, unless 0, limits the exits of tasks that were not told to stop.

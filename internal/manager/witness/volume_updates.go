@@ -129,7 +129,8 @@ func (w *Witness) CollectVolumeUpdates(draft Draft, now time.Time) (result Volum
 		w.yieldMutex()
 	}
 	result.Updates, result.Remainder = collector.updates, collector.Draft
-	result.Remainder.ReducedStatusUpdates = max(draft.ReducedStatusUpdates, (collector.fieldCount+statusUpdateFields-1)/statusUpdateFields)
+	fieldCount := collector.fieldCount + countExtraConditionFields(draft.ConditionCount)
+	result.Remainder.ReducedStatusUpdates = max(draft.ReducedStatusUpdates, (fieldCount+statusUpdateFields-1)/statusUpdateFields)
 	reported := make(map[string]*statepb.VolumeUpdate, len(result.Updates))
 	for _, update := range result.Updates {
 		subject := state.GetVolumeUpdateSubject(update)

@@ -1,16 +1,26 @@
 package statepb
 
-// LimitConditions returns the first elements of conditions, as many as count in a Report. From feature level 5 every worker states
-// its store at once, so small conditions may fill the bytes that MaxReportConditions large ones would.
-func LimitConditions(conditions []*WorkerCondition, isBelowLevel5 bool) []*WorkerCondition {
-	const tagAndLengthBytes = 4
-	count := min(len(conditions), MaxReportConditions)
-	if isBelowLevel5 {
-		return conditions[:count]
+// ConditionLimits bounds the worker conditions that count in a Report. The first MaxReportConditions count whatever their size.
+type ConditionLimits struct{ Count, Bytes int }
+
+// GetConditionLimits returns those of featureLevel. From level 5 every worker states its store at once, so small conditions
+// may fill the bytes that large ones would.
+func GetConditionLimits(featureLevel uint32) ConditionLimits {
+	switch {
+	case featureLevel < 5:
+		return ConditionLimits{Count: MaxReportConditions}
+	case featureLevel == 5:
+		return ConditionLimits{Level5MaxReportConditions, MaxReportConditionBytes}
 	}
-	byteCount := 0
-	for index, condition := range conditions[:min(len(conditions), Level5MaxReportConditions)] {
-		if byteCount += tagAndLengthBytes + condition.SizeVT(); byteCount <= MaxReportConditionBytes {
+	return ConditionLimits{Level6MaxReportConditions, Level6MaxReportConditionBytes}
+}
+
+// LimitConditions returns the first elements of conditions, as many as count in a Report at featureLevel.
+func LimitConditions(conditions []*WorkerCondition, featureLevel uint32) []*WorkerCondition {
+	const tagAndLengthBytes = 4
+	limits, count, byteCount := GetConditionLimits(featureLevel), min(len(conditions), MaxReportConditions), 0
+	for index, condition := range conditions[:min(len(conditions), limits.Count)] {
+		if byteCount += tagAndLengthBytes + condition.SizeVT(); byteCount <= limits.Bytes {
 			count = max(count, index+1)
 		}
 	}

@@ -8,6 +8,9 @@ const (
 	// Level5MaxReportConditions replaces MaxReportConditions from feature level 5, while they have at most MaxReportConditionBytes together.
 	Level5MaxReportConditions = 128
 	MaxReportConditionBytes   = MaxReportConditions * MaxConditionBytes
+	// These replace both from feature level 6. The bytes are what validity.MaxReportBytes leaves beside the other parts of a report.
+	Level6MaxReportConditions     = 512
+	Level6MaxReportConditionBytes = 4 * MaxReportConditionBytes
 	// Level4MaxConditionBytes replaces MaxConditionBytes below feature level 5.
 	Level4MaxConditionBytes = 640
 	// Level2MaxConditionBytes replaces MaxConditionBytes below feature level 3.
