@@ -100,7 +100,7 @@ func (m *Manager) runReceiptLoop(ctx context.Context) {
 		} else if m.dispatcher.HasRevokedLogReaders() {
 			m.dispatcher.PushRevocations()
 		}
-		if m.witness.HasUnsettledWorkers() || m.witness.HasWaitingConditions(m.states.GetLatest().State) {
+		if committed := m.states.GetLatest(); m.witness.HasUnsettledWorkers() || committed != nil && m.witness.HasWaitingConditions(committed.State) {
 			m.reportSignal.Notify()
 		}
 	}
