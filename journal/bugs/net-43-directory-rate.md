@@ -25,10 +25,14 @@ also sends beyond its allowance while its link's queue is empty, so it recovers 
 
 **Tests.** `TestConcentratorsDeliverEndpointsInTimeBesideAFaultyManager`, `TestDirectoryUpdatesResumeWithinTheStopDelayAfterACongestion` and `TestEndpointsAreTimedFromTheirRemoval`.
 
+**Third fix.** The stop delay was a fixed timer of 2 s, although a worker keeps its lease with replies that take 3 s. An independent tester of large fleets (a model) showed that such a worker failed requests in
+every update and drain. From level 6, the task's worker [holds the stop signal](../stop-holds.md) for up to 10 s, until every possible sender has confirmed the removal. That tester's script now exits with 0 with both layouts of routes.
+With routes on demand or above 65 container workers, each stop of a listening task takes 10 s instead of 2 s.
+
+Its tests are `TestStopIsHeldUntilAnIdleSenderHasLearnedOfIt`, `TestStopHoldNeedsTheConfirmationOfEverySender`, `TestStopSignalAwaitsTheSendersForABoundedTime` and `TestProgressDeadlineAllowsForAnExtendedStopDelay`.
+
 **What remains.** A link that cannot carry the directory, about 3 KB/s for each worker at the peak workload, still delivers endpoints late. Giving it priority over commands there paused commits, and did not meet the stop delay either.
 [Agents that lack CPU time](../overloaded-agents.md) also get them late. Four times the fleet has no violation, but [both runs at ten times](../ten-times-with-the-directory-replica.md) had some, and in one not only on the starved machine.
 [Three later runs](../where-the-time-goes.md) at 20,000 workers had 0.4 to 4% late endpoints. In the best, nearly all were late while the concentrators' machines were 10% idle, and no machine of agents stood out. At 100,000 workers, 40% were late.
 
-The stop delay is a fixed timer of 2 s, although a worker keeps its lease with replies that take 3 s. Such a worker fails requests in every update and drain, and did not with a stop delay of 6 s.
-
-**Test of the remainder.** `scripts/reproduce NET-43` runs `late-endpoints-fail-requests.sh`, which is expected to fail.
+Those figures count delays above 2 s, which remains the lab's limit. A request fails only beyond 10 s, or beyond an explicit stop delay.

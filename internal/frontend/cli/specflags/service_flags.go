@@ -86,7 +86,7 @@ func (e *Editor) defineTaskFlags() {
 		func(s *api.ServiceSpec, matches func(*api.Port) bool) bool {
 			return lists.Remove(&s.Task.Ports, true, matches)
 		})
-	defineEdit(e, flagvalue.Duration, "stop-delay", "time between leaving the endpoints and the stop signal (default 2s with a port, else 0s)",
+	defineEdit(e, flagvalue.Duration, "stop-delay", "time between leaving the endpoints and the stop signal (default 2s to 10s with a port, else 0s)",
 		func(s *api.ServiceSpec, v uint32) { s.Task.StopDelayMs = &v })
 	defineEdit(e, flagvalue.CPUs, "reserve-cpu", "CPUs to reserve for each task", func(s *api.ServiceSpec, v uint32) { s.Task.CpuMillis = v })
 	defineEdit(e, flagvalue.Memory, "reserve-memory", "memory to reserve for each task", func(s *api.ServiceSpec, v uint32) { s.Task.MemoryMib = v })
