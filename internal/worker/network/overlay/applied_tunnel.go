@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/internal/worker/network/peering"
 )
 
 // appliedTunnel is the worker's acknowledgement of the cluster's tunnel. Its peers accept the previous one until the
@@ -45,9 +46,12 @@ func (ps *peerSet) findPendingTransport(p *peer) transport {
 
 // findAwaitedTransport returns the previous transport if p may lack the current one, and otherwise noTransport. A response to a
 // probe over VXLAN can be forged, so it keeps VXLAN only for a peer that the directory shows without an acknowledgement.
-func (p *peer) findAwaitedTransport() transport {
+func (ps *peerSet) findAwaitedTransport(p *peer) transport {
 	mayHaveOnly := func(kind api.TunnelKind) bool {
-		return p.route.IsDown || !p.isUnreachable && p.report.getTunnel() == kind
+		// A held route does not say that its worker is down, so the last response holds, also that which an earlier agent has got.
+		wasLastReported := p.reportedTunnel == kind || p.isAwaited && p.reportedTunnel == api.TunnelKind_TUNNEL_KIND_UNSPECIFIED
+		return p.route.IsDown || !p.isUnreachable && p.report.getTunnel() == kind ||
+			ps.isOnDemand() && p.route.Tunnel.IsChangingTo(ps.settings.GetTunnel()) && wasLastReported
 	}
 	// Below feature level 5, no worker acknowledges anything.
 	switch hasVXLAN := p.route.Tunnel.GetAppliedKind() == api.TunnelKind_TUNNEL_KIND_VXLAN; {
@@ -57,4 +61,12 @@ func (p *peer) findAwaitedTransport() transport {
 		return vxlanTransport
 	}
 	return noTransport
+}
+
+// needsTunnelReport reports whether only a probe can show on which tunnel p accepts the responses to its connections. A full mesh
+// probes every peer during a change. With routes on demand, that would make every worker probe those behind each ingress port.
+func (ps *peerSet) needsTunnelReport(p *peer) bool {
+	setting := ps.settings.GetTunnel()
+	return ps.isOnDemand() && p.route.Tunnel.IsChangingTo(setting) && !p.route.IsDown && p.reportedTunnel != setting &&
+		(p.isAwaited || ps.recentSenders[peering.GetWorkerID(p.route)])
 }

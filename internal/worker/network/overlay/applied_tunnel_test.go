@@ -2,6 +2,7 @@ package overlay
 
 import (
 	"errors"
+	"net/netip"
 	"testing"
 	"time"
 
@@ -10,6 +11,8 @@ import (
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/internal/verify/knownissue"
 	"github.com/quorate/quorate/internal/wire/workerpb"
+	"github.com/quorate/quorate/internal/worker/network/peering"
+	"github.com/quorate/quorate/internal/worker/network/resolver"
 )
 
 func TestPeersKeepThePreviousTunnelUntilItsWorkerAcknowledges(t *testing.T) {
@@ -76,4 +79,37 @@ func TestWorkerAcknowledgesATunnelOnlyOnceItSendsOnIt(t *testing.T) {
 		router.path.applied.recordWrite(api.TunnelKind_TUNNEL_KIND_VXLAN, now.Add(step.age))
 		require.Equal(t, step.expected, router.GetAppliedTunnel(), "after %v", step.age)
 	}
+}
+
+func TestSenderWithAHeldRouteKeepsThePreviousTunnelUntilItHasTheNewOne(t *testing.T) {
+	const previous, next = api.TunnelKind_TUNNEL_KIND_WIREGUARD, api.TunnelKind_TUNNEL_KIND_VXLAN
+	now, route := time.Unix(0, 0), makeRemoteRoute(1)
+	route.Tunnel = &api.WorkerTunnel{AppliedKind: previous}
+	peers := &peerSet{
+		own: &workerpb.DirectoryRoute{Tunnel: route.Tunnel}, bySubnet: map[netip.Prefix]*peer{},
+		settings: &api.NetworkSettings{Tunnel: previous, HasRoutesOnDemand: true},
+	}
+	p := &peer{}
+	peers.addPeer(p, route)
+	respond := func(kind api.TunnelKind) {
+		(&prober{}).receiveResponse(peers, append(make([]byte, resolver.ProbeBytes), byte(kind)), getGateway(p.subnets[0]))
+	}
+	requireTransport := func(expected transport, needsReport bool, step string) {
+		t.Helper()
+		now = now.Add(transportOverlap)
+		peers.refreshTransport(p, now)
+		require.Equal(t, expected, p.sendTransport, step)
+		require.Equal(t, needsReport, peers.needsTunnelReport(p), step)
+	}
+	requireTransport(wireGuardTransport, false, "before the change")
+	peers.settings.Tunnel = next
+	requireTransport(wireGuardTransport, false, "the peer has sent nothing")
+	peers.recentSenders = map[peering.WorkerID]bool{peering.GetWorkerID(route): true}
+	require.True(t, peers.needsTunnelReport(p))
+	respond(previous)
+	requireTransport(wireGuardTransport, true, "the peer's agent is stopped")
+	peers.recentSenders, p.reportedTunnel = nil, api.TunnelKind_TUNNEL_KIND_UNSPECIFIED
+	requireTransport(wireGuardTransport, true, "this agent has restarted")
+	respond(next)
+	requireTransport(vxlanTransport, false, "the peer's agent has returned")
 }

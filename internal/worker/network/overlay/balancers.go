@@ -167,6 +167,17 @@ func (bs *balancers) removeUser(key balancerKey, address netip.Addr) {
 	}
 }
 
+func (bs *balancers) hasEndpoints(subnet netip.Prefix) bool { return bs.subnets[subnet] != nil }
+
+func (bs *balancers) hasDeadEndpoint(subnet netip.Prefix) bool {
+	for _, state := range bs.subnets[subnet] {
+		if state.isDead {
+			return true
+		}
+	}
+	return false
+}
+
 // refreshSubnet must be called when the result of isDead may have changed for addresses in subnet.
 func (bs *balancers) refreshSubnet(subnet netip.Prefix) {
 	affected := map[balancerKey]bool{}

@@ -201,7 +201,7 @@ func (d *dataPath) probePeers(ctx context.Context) {
 	balancers := d.planner.balancers
 	changedSubnets, err := d.prober.probePeers(
 		d.peers,
-		func(subnet netip.Prefix) bool { return balancers.subnets[subnet] != nil },
+		balancers,
 		func() (string, error) { return d.table.ListSet(ctx, "active_subnets") },
 	)
 	for _, subnet := range changedSubnets {

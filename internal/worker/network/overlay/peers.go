@@ -42,6 +42,8 @@ type peer struct {
 
 	// confirmedSubnet is the last value of subnets[0] from which the peer has responded to a probe.
 	confirmedSubnet netip.Prefix
+	// reportedTunnel is the setting in the peer's last response since its transport has changed. Unlike probeState, it outlasts the probes.
+	reportedTunnel api.TunnelKind
 
 	transportState
 	probeState
@@ -98,6 +100,9 @@ type peerSet struct {
 	sample           []peering.WorkerID
 	sampleRoundCount int
 	reachability     peering.Reachability
+
+	// recentSenders is the result of peering.Table.ListRecentSenders while a transport changes.
+	recentSenders map[peering.WorkerID]bool
 
 	// needsRefresh is set if routes are new, and refreshAt, unless zero, is when a transport changes.
 	needsRefresh bool

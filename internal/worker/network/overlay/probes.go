@@ -51,11 +51,10 @@ type prober struct {
 }
 
 // probePeers evaluates the last round of probes, and sends the next. It returns the subnets for which lacksTask may
-// have changed. hasEndpoints selects the subnets in use, and listActive returns a text with those of recent
-// connections.
+// have changed. listActive returns a text with the subnets of recent connections.
 func (pr *prober) probePeers(
 	peers *peerSet,
-	hasEndpoints func(netip.Prefix) bool,
+	endpoints *balancers,
 	listActive func() (string, error),
 ) ([]netip.Prefix, error) {
 	if !pr.socket.isOpen {
@@ -68,7 +67,7 @@ func (pr *prober) probePeers(
 		pr.startedAt = time.Now()
 	}
 	pr.socket.drain(func(payload []byte, sender netip.Addr) { pr.receiveResponse(peers, payload, sender) })
-	selected, err := selectProbedPeers(peers, hasEndpoints, listActive)
+	selected, err := selectProbedPeers(peers, endpoints, listActive)
 	addSampledPeers(peers, selected)
 	var changedSubnets []netip.Prefix
 	for p := range pr.probed {
@@ -97,6 +96,12 @@ func (pr *prober) probePeers(
 			pr.sendProbe(p)
 		}
 	}
+	for _, p := range peers.ordered {
+		if !selected[p] && peers.needsTunnelReport(p) {
+			// Such a peer has this worker's route, so it needs no introduction. Its silence is no fault, because it may be down.
+			pr.sendProbe(p)
+		}
+	}
 	return changedSubnets, err
 }
 
@@ -110,7 +115,11 @@ func (pr *prober) sendProbe(p *peer) {
 
 func (pr *prober) receiveResponse(peers *peerSet, payload []byte, sender netip.Addr) {
 	p := peers.bySubnet[getSubnet(sender)]
-	if !pr.probed[p] || sender != getGateway(getSubnet(sender)) || len(payload) < resolver.ProbeBytes {
+	if p == nil || sender != getGateway(getSubnet(sender)) || len(payload) < resolver.ProbeBytes {
+		return
+	}
+	p.reportedTunnel = taskReport(payload[resolver.ProbeBytes:]).getTunnel()
+	if !pr.probed[p] {
 		return
 	}
 	p.missedCount = 0
@@ -128,7 +137,7 @@ var addressPattern = regexp.MustCompile(`\d+\.\d+\.\d+\.\d+`)
 
 func selectProbedPeers(
 	peers *peerSet,
-	hasEndpoints func(netip.Prefix) bool,
+	endpoints *balancers,
 	listActive func() (string, error),
 ) (map[*peer]bool, error) {
 	selected := map[*peer]bool{}
@@ -141,7 +150,7 @@ func selectProbedPeers(
 		if probesIdlePeers && !p.route.IsDown && (isSample || p.sendTransport != p.transport) {
 			selected[p] = true
 		}
-		if slices.ContainsFunc(p.subnets, hasEndpoints) {
+		if slices.ContainsFunc(p.subnets, endpoints.hasEndpoints) {
 			used = append(used, p)
 		}
 	}
@@ -163,7 +172,8 @@ func selectProbedPeers(
 		}
 	}
 	for _, p := range used {
-		if probesIdlePeers || isActive[p] || p.isUnreachable && !p.isOnlySampled {
+		// A dead endpoint gets no connections, and would get them again if its worker's report were discarded.
+		if probesIdlePeers || isActive[p] || !p.isOnlySampled && (p.isUnreachable || slices.ContainsFunc(p.subnets, endpoints.hasDeadEndpoint)) {
 			selected[p] = true
 		}
 	}

@@ -232,6 +232,9 @@ func (r *Router) update(ctx context.Context, isCheck bool) error {
 	}
 	r.loadSwarmViews()
 	r.takeRouteChanges()
+	if r.path.peers.recentSenders = nil; isCheck && !r.path.peers.refreshAt.IsZero() {
+		r.path.peers.recentSenders = r.routeTable.ListRecentSenders()
+	}
 	r.pending.isViewComplete = r.isViewComplete()
 	pending, version, view := r.pending, r.version, r.view
 	r.pending = newInputs(pending.workerKey)

@@ -101,22 +101,21 @@ func (r *Router) checkHeldRoutesAt(now time.Time) {
 	}
 }
 
-// listConnections describes the subnets at both ends of the router's flows, except for probes.
+// listConnections describes the subnets at both ends of the router's flows, except for probes. A closed connection counts for its client.
 func (s *site) listConnections() (map[netip.Prefix]peering.Connections, error) {
 	bySubnet := map[netip.Prefix]peering.Connections{}
 	err := s.router.Run(func() error {
 		flows, err := netlink.ConntrackTableList(netlink.ConntrackTable, unix.AF_INET)
 		for _, flow := range flows {
-			client, server, state := convertIP(flow.Forward.SrcIP), convertIP(flow.Reverse.SrcIP), peering.OpenConnections
+			client, server := convertIP(flow.Forward.SrcIP), convertIP(flow.Reverse.SrcIP)
 			if flow.Forward.DstPort == resolver.ProbePort && server == getGateway(getSubnet(server)) {
 				continue
 			}
 			tcp, isTCP := flow.ProtoInfo.(*netlink.ProtoInfoTCP)
 			if isTCP && (tcp.State == nl.TCP_CONNTRACK_TIME_WAIT || tcp.State == nl.TCP_CONNTRACK_CLOSE) {
-				state = peering.ClosedConnections
-			}
-			for _, subnet := range []netip.Prefix{getSubnet(client), getSubnet(server)} {
-				bySubnet[subnet] = max(bySubnet[subnet], state)
+				bySubnet[getSubnet(client)] = max(bySubnet[getSubnet(client)], peering.ClosedConnections)
+			} else {
+				bySubnet[getSubnet(client)], bySubnet[getSubnet(server)] = peering.OpenConnections, peering.OpenConnections
 			}
 		}
 		return err

@@ -5,6 +5,8 @@ import (
 	"encoding/json"
 	"os"
 	"time"
+
+	"github.com/quorate/quorate/api"
 )
 
 // transportsFileName is the file in the worker's runtime directory that passes unfinished changes of transport to the next agent.
@@ -37,13 +39,13 @@ func (ps *peerSet) refreshTransport(p *peer, now time.Time) {
 		if p.transport != noTransport && (!p.isOnThisMachine || p.transport != level2Transport) {
 			p.replacedAt[p.transport] = now
 		}
-		p.transport, p.changedAt = selected, now
+		p.transport, p.changedAt, p.reportedTunnel = selected, now, api.TunnelKind_TUNNEL_KIND_UNSPECIFIED
 	}
 	pending := ps.findPendingTransport(p)
 	if pending != noTransport && !p.uses(pending) {
 		p.replacedAt[pending] = now
 	}
-	awaited := p.findAwaitedTransport()
+	awaited := ps.findAwaitedTransport(p)
 	if p.isAwaited = awaited != noTransport; before.isAwaited && !p.isAwaited && p.sendTransport != p.transport {
 		// The peer's own change has only just begun.
 		p.replacedAt[p.sendTransport] = now

@@ -18,8 +18,8 @@ type storedRoute struct {
 // Encode returns the input of Load.
 func (t *Table) Encode() []byte {
 	stored := storedTable{Routes: []storedRoute{{Route: t.ownRoute}}}
-	for _, held := range t.held {
-		stored.Routes = append(stored.Routes, storedRoute{held.encoded, !held.introducedAt.IsZero()})
+	for id, held := range t.held {
+		stored.Routes = append(stored.Routes, storedRoute{held.encoded, !t.introducedAt[id].IsZero()})
 	}
 	// The value has only bytes and flags.
 	encoded, _ := json.Marshal(stored)
@@ -31,9 +31,9 @@ func (t *Table) Load(encoded []byte) error { return json.Unmarshal(encoded, &t.s
 
 func (t *Table) holdStoredRoutes(now time.Time) {
 	for _, stored := range t.stored.Routes {
-		t.holdRoute(stored.Route, stored.IsIntroduced, now)
-		if held := t.held[GetWorkerID(decodeRoute(stored.Route))]; held != nil && stored.IsIntroduced {
-			held.introducedAt = now
+		t.holdRoute(stored.Route, now)
+		if id := GetWorkerID(decodeRoute(stored.Route)); t.held[id] != nil && stored.IsIntroduced {
+			t.introducedAt[id] = now
 		}
 	}
 	t.stored = storedTable{}

@@ -13,16 +13,12 @@ import (
 	"github.com/quorate/quorate/internal/wire/workerpb"
 )
 
-// heldRoute is a route that no endpoint in the view has. It stays while its worker introduces itself or has an open
-// connection. No subscription follows it, because thousands of those would dominate every poll: it is fetched again instead.
+// heldRoute is a route that no endpoint in the view has. It stays while its worker introduces itself or has
+// connections. No subscription follows it, because thousands of those would dominate every poll: it is fetched again instead.
 type heldRoute struct {
 	versionedRoute
-	// checkAt is when the route is dropped or fetched again. The other times may be zero.
-	checkAt, fetchedAt, introducedAt time.Time
-	// mayBeSender is set if the worker has introduced itself, or has not needed to in a full mesh. Its closed connections then
-	// count too, so that its traffic keeps the route while its agent is stopped. Those of a removed endpoint would only
-	// cause fetches.
-	mayBeSender bool
+	// checkAt is when the route is dropped or fetched again. fetchedAt may be zero.
+	checkAt, fetchedAt time.Time
 }
 
 // Connections says what connections the worker's tasks have with one subnet.
@@ -31,7 +27,8 @@ type Connections int
 // Each value implies more use than the ones before it.
 const (
 	NoConnections Connections = iota
-	// ClosedConnections have ended within about two minutes.
+	// ClosedConnections were opened from the subnet, and have ended within about two minutes. They keep the route of a sender whose
+	// agent is stopped. Those to the subnet do not count, because a removed endpoint would only cause fetches.
 	ClosedConnections
 	OpenConnections
 )
@@ -49,8 +46,8 @@ type Introduction struct {
 func (t *Table) AcceptIntroduction(introduction Introduction, now time.Time) (hasNewSelection, isAccepted bool) {
 	id := introduction.Sender
 	held := t.held[id]
-	if held != nil {
-		held.introducedAt, held.mayBeSender = now, true
+	if t.hasRoute(id) {
+		t.introducedAt[id] = now
 	}
 	switch _, isRequested := t.requested[id]; {
 	case !t.IsOnDemand() || id == t.ownID:
@@ -81,20 +78,20 @@ func (t *Table) holdFullMesh(groups *directory.Node, now time.Time) {
 		}
 		for _, route := range group.Routes {
 			if route.Tunnel != nil {
-				t.holdRoute(api.Encode(route), true, now)
+				t.holdRoute(api.Encode(route), now)
 			}
 		}
 	}
 }
 
 // holdRoute keeps encoded until its first check. It may be the worker's own route.
-func (t *Table) holdRoute(encoded []byte, mayBeSender bool, now time.Time) {
+func (t *Table) holdRoute(encoded []byte, now time.Time) {
 	switch route := decodeRoute(encoded); {
 	case route == nil:
 	case GetWorkerID(route) == t.ownID:
 		t.ownRoute = encoded
 	default:
-		t.held[GetWorkerID(route)] = &heldRoute{versionedRoute: t.newVersionedRoute(encoded), checkAt: now.Add(unlistedTimeout), mayBeSender: mayBeSender}
+		t.held[GetWorkerID(route)] = &heldRoute{versionedRoute: t.newVersionedRoute(encoded), checkAt: now.Add(unlistedTimeout)}
 	}
 }
 
@@ -125,7 +122,7 @@ func (t *Table) applyFetchedRoutes(now time.Time) {
 			continue
 		}
 		if t.held[id] == nil {
-			t.held[id] = &heldRoute{introducedAt: requestedAt, mayBeSender: true}
+			t.held[id], t.introducedAt[id] = &heldRoute{}, requestedAt
 		}
 		held := t.held[id]
 		if held.fetchedAt, held.checkAt = now, now.Add(refetchInterval); !bytes.Equal(encoded, held.encoded) {
@@ -147,14 +144,26 @@ func (t *Table) isDue(id WorkerID, now time.Time) bool {
 	return !isRequested && !now.Before(t.held[id].checkAt)
 }
 
-func (h *heldRoute) isIntroduced(now time.Time) bool {
-	return now.Sub(h.introducedAt) < introductionLifetime
+func (t *Table) isIntroduced(id WorkerID, now time.Time) bool {
+	return now.Sub(t.introducedAt[id]) < introductionLifetime
+}
+
+// ListRecentSenders returns the workers that have introduced themselves, and those whose route is held for their connections.
+func (t *Table) ListRecentSenders() map[WorkerID]bool {
+	senders := map[WorkerID]bool{}
+	for id := range t.held {
+		senders[id] = true
+	}
+	for id := range t.introducedAt {
+		senders[id] = true
+	}
+	return senders
 }
 
 // NeedsConnections reports whether CheckHeldRoutes would ask for the connections at now.
 func (t *Table) NeedsConnections(now time.Time) bool {
-	for id, held := range t.held {
-		if t.isDue(id, now) && !held.isIntroduced(now) {
+	for id := range t.held {
+		if t.isDue(id, now) && !t.isIntroduced(id, now) {
 			return true
 		}
 	}
@@ -168,6 +177,7 @@ func (t *Table) CheckHeldRoutes(now time.Time, getConnections func(subnet uint32
 		return false
 	}
 	maps.DeleteFunc(t.newSenders, func(_ netip.Addr, introducedAt time.Time) bool { return now.Sub(introducedAt) >= newSenderInterval })
+	maps.DeleteFunc(t.introducedAt, func(id WorkerID, _ time.Time) bool { return !t.isIntroduced(id, now) })
 	maps.DeleteFunc(t.requested, func(id WorkerID, requestedAt time.Time) bool {
 		return t.held[id] == nil && now.Sub(requestedAt) >= requestTimeout
 	})
@@ -177,7 +187,7 @@ func (t *Table) CheckHeldRoutes(now time.Time, getConnections func(subnet uint32
 		}
 		route := t.expandRoute(held.encoded)
 		connections := max(getConnections(route.Subnet), getConnections(cmp.Or(route.PreviousSubnet, route.Subnet)))
-		if held.isIntroduced(now) || slices.Contains(t.sample, id) || connections == OpenConnections || connections == ClosedConnections && held.mayBeSender {
+		if t.isIntroduced(id, now) || slices.Contains(t.sample, id) || connections != NoConnections {
 			t.requested[id], hasNewSelection = now, true
 		} else {
 			t.dropRoute(id)

@@ -21,7 +21,7 @@ func (t *Table) SetSwarmRoutes(taskID uint64, routes [][]byte, now time.Time) {
 	}
 	for _, encoded := range previous {
 		if id := GetWorkerID(decodeRoute(encoded)); t.IsOnDemand() && !isKept[id] && t.listed[id] == nil && t.held[id] == nil {
-			t.holdRoute(encoded, false, now)
+			t.holdRoute(encoded, now)
 		}
 	}
 	if t.swarmRoutes[taskID] = routes; len(routes) == 0 {

@@ -56,6 +56,8 @@ type Table struct {
 
 	listed map[WorkerID][]listing
 	held   map[WorkerID]*heldRoute
+	// introducedAt holds the last introduction of each worker within introductionLifetime, whether its route is listed or held.
+	introducedAt map[WorkerID]time.Time
 	// requested holds when each awaited route was asked for.
 	requested map[WorkerID]time.Time
 	// newSenders holds when each source address last introduced an unknown worker.
@@ -78,7 +80,7 @@ type Table struct {
 func NewTable() *Table {
 	return &Table{
 		listed: map[WorkerID][]listing{}, held: map[WorkerID]*heldRoute{}, swarmRoutes: map[uint64][][]byte{},
-		requested: map[WorkerID]time.Time{}, newSenders: map[netip.Addr]time.Time{},
+		requested: map[WorkerID]time.Time{}, newSenders: map[netip.Addr]time.Time{}, introducedAt: map[WorkerID]time.Time{},
 	}
 }
 
@@ -102,6 +104,7 @@ func (t *Table) ApplyView(workerKey certificate.PublicKey, view discovery.View, 
 			clear(t.listed)
 			clear(t.held)
 			clear(t.requested)
+			clear(t.introducedAt)
 			t.sample, t.randomIDs = nil, nil
 		}
 		return false

@@ -218,15 +218,15 @@ func TestIntroducedRouteOutlastsARestartAndTheLossOfTheQuorum(t *testing.T) {
 	require.Equal(t, []string{"own", "sender"}, restarted.listAddresses())
 }
 
-func TestClosedConnectionsKeepOnlyTheRouteOfASender(t *testing.T) {
+func TestRouteOfASenderOutlastsItsLastEndpoint(t *testing.T) {
 	f := newFixture(nil).enableRoutesOnDemand()
-	f.publishRoute(makeRoute(1, "sender"))
+	f.setEndpoints("red", makeRoute(1, "introduced"), makeRoute(2, "stopped agent"), makeRoute(3, "no sender"))
 	f.introduce(1, 1)
-	f.poll()
-	f.setEndpoints("red", makeRoute(2, "former endpoint"))
 	f.setEndpoints("red")
-	f.CheckHeldRoutes(f.now.Add(2*introductionLifetime), func(uint32) Connections { return ClosedConnections })
-	require.Equal(t, []string{"sender"}, f.listAddresses())
+	f.CheckHeldRoutes(f.now.Add(unlistedTimeout), func(subnet uint32) Connections {
+		return lo.Ternary(subnet == directory.GetSubnet(testRange, 2, 0), ClosedConnections, NoConnections)
+	})
+	require.Equal(t, []string{"introduced", "stopped agent"}, f.listAddresses())
 }
 
 func TestIntroductionsAreBounded(t *testing.T) {
