@@ -1,11 +1,13 @@
 package overlay
 
 import (
+	"slices"
 	"sync/atomic"
 	"time"
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/internal/worker/network/peering"
+	"github.com/quorate/quorate/internal/worker/network/resolver"
 )
 
 // appliedTunnel is the worker's acknowledgement of the cluster's tunnel. Its peers accept the previous one until the
@@ -17,12 +19,13 @@ type appliedTunnel struct {
 	writtenAt time.Time
 }
 
-// recordWrite follows each successful write of the router for setting.
-func (t *appliedTunnel) recordWrite(setting api.TunnelKind, now time.Time) {
+// recordWrite follows each successful write of the router for setting. The acknowledgement would close the previous tunnel, so
+// it waits while isPreviousInUse.
+func (t *appliedTunnel) recordWrite(setting api.TunnelKind, isPreviousInUse bool, now time.Time) {
 	if setting != t.written {
 		t.written, t.writtenAt = setting, now
 	}
-	if now.Sub(t.writtenAt) >= tunnelAcknowledgementDelay {
+	if now.Sub(t.writtenAt) >= tunnelAcknowledgementDelay && !isPreviousInUse {
 		t.kind.Store(int32(setting))
 	}
 }
@@ -34,7 +37,7 @@ func (r *Router) GetAppliedTunnel() api.TunnelKind { return api.TunnelKind(r.pat
 // one, and otherwise noTransport.
 func (ps *peerSet) findPendingTransport(p *peer) transport {
 	switch {
-	case p.isOnThisMachine || !ps.own.GetTunnel().IsChangingTo(ps.settings.GetTunnel()) && !p.route.Tunnel.IsChangingTo(ps.settings.GetTunnel()):
+	case p.isOnThisMachine || !ps.isChangingTunnel() && !p.route.Tunnel.IsChangingTo(ps.settings.GetTunnel()):
 		return noTransport
 	case p.transport == wireGuardTransport:
 		return vxlanTransport
@@ -69,4 +72,47 @@ func (ps *peerSet) needsTunnelReport(p *peer) bool {
 	setting := ps.settings.GetTunnel()
 	return ps.isOnDemand() && p.route.Tunnel.IsChangingTo(setting) && !p.route.IsDown && p.reportedTunnel != setting &&
 		(p.isAwaited || ps.recentSenders[peering.GetWorkerID(p.route)])
+}
+
+// A peer that has acknowledged may still send on the previous tunnel, because it has awaited this worker and its agent has
+// stopped since. Its resolver says so. A forged response can only keep this worker pending, which `network show` lists.
+
+// awaitedPeersOwner is the owner of the result of listAwaitedPeerRecords.
+type awaitedPeersOwner struct{}
+
+// listAwaitedPeerRecords returns the records with which the resolver tells a peer that it gets packets on the previous tunnel.
+func (ps *peerSet) listAwaitedPeerRecords() recordMap {
+	records := recordMap{}
+	for subnet, p := range ps.bySubnet {
+		if p.isAwaited {
+			records[resolver.GetProbeSuffixKey(getGateway(subnet))] = encodeRecord([]byte{1})
+		}
+	}
+	return records
+}
+
+func (p *peer) recordTunnelReport(report taskReport, now time.Time) {
+	if p.reportedTunnel, p.usedPreviousTunnelAt = report.getTunnel(), (time.Time{}); report.isOnPreviousTunnel() {
+		p.usedPreviousTunnelAt = now
+	}
+}
+
+// sendsOnPreviousTunnel is false for a machine that has been silent for long, so that a dead one keeps no change pending.
+func (p *peer) sendsOnPreviousTunnel(now time.Time) bool {
+	return now.Sub(p.usedPreviousTunnelAt) < time.Duration(isolationProbes)*checkInterval
+}
+
+func (ps *peerSet) isChangingTunnel() bool {
+	return ps.own.GetTunnel().IsChangingTo(ps.settings.GetTunnel())
+}
+
+func (ps *peerSet) hasSenderOnPreviousTunnel(now time.Time) bool {
+	return ps.isChangingTunnel() && slices.ContainsFunc(ps.ordered, func(p *peer) bool { return p.sendsOnPreviousTunnel(now) })
+}
+
+// mayAwaitThisWorker reports whether p must be asked before this worker acknowledges. That is a peer that had acknowledged
+// when this worker learned of the change, or when its agent started at startedAt.
+func (ps *peerSet) mayAwaitThisWorker(p *peer, startedAt, now time.Time) bool {
+	isAhead := p.route.Tunnel.GetAppliedKind() == ps.settings.GetTunnel() && min(now.Sub(p.changedAt), now.Sub(startedAt)) < transportSwitchDelay
+	return ps.isChangingTunnel() && (isAhead || p.sendsOnPreviousTunnel(now))
 }

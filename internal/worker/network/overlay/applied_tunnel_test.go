@@ -1,7 +1,7 @@
 package overlay
 
 import (
-	"errors"
+	"encoding/json"
 	"net/netip"
 	"testing"
 	"time"
@@ -9,7 +9,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/quorate/quorate/api"
-	"github.com/quorate/quorate/internal/verify/knownissue"
 	"github.com/quorate/quorate/internal/wire/workerpb"
 	"github.com/quorate/quorate/internal/worker/network/peering"
 	"github.com/quorate/quorate/internal/worker/network/resolver"
@@ -48,26 +47,45 @@ func TestPeersKeepThePreviousTunnelUntilItsWorkerAcknowledges(t *testing.T) {
 
 func TestReturningWorkerAcceptsTheTunnelOfAStoppedAgent(t *testing.T) {
 	const previous, next = api.TunnelKind_TUNNEL_KIND_VXLAN, api.TunnelKind_TUNNEL_KIND_WIREGUARD
-	first := &workerpb.DirectoryRoute{Tunnel: &api.WorkerTunnel{AppliedKind: next}}
-	second := &workerpb.DirectoryRoute{Tunnel: &api.WorkerTunnel{AppliedKind: previous}, IsDown: true}
-	now, firstAtSecond, secondAtFirst := time.Unix(0, 0), &peer{route: first}, &peer{route: second}
-	runAgent := func(own *workerpb.DirectoryRoute, p *peer) {
-		for range 3 {
-			now = now.Add(transportOverlap)
-			(&peerSet{own: own, settings: &api.NetworkSettings{Tunnel: next}}).refreshTransport(p, now)
+	first, second := makeRemoteRoute(1), makeRemoteRoute(2)
+	first.Tunnel, second.Tunnel, second.IsDown = &api.WorkerTunnel{AppliedKind: next}, &api.WorkerTunnel{AppliedKind: previous}, true
+	createPeerSet := func(own, other *workerpb.DirectoryRoute) (*peerSet, *peer) {
+		peers, p := &peerSet{own: own, settings: &api.NetworkSettings{Tunnel: next}, bySubnet: map[netip.Prefix]*peer{}}, &peer{}
+		peers.addPeer(p, other)
+		return peers, p
+	}
+	firstPeers, secondAtFirst := createPeerSet(first, second)
+	secondPeers, firstAtSecond := createPeerSet(second, first)
+	now, applied := time.Unix(1e9, 0), &appliedTunnel{}
+	runSecondAgent := func(isFirstReachable bool) {
+		for range 2 * isolationProbes {
+			now = now.Add(checkInterval)
+			secondPeers.refreshTransport(firstAtSecond, now)
+			if isFirstReachable && secondPeers.mayAwaitThisWorker(firstAtSecond, time.Time{}, now) {
+				var suffix []byte
+				_ = json.Unmarshal([]byte(firstPeers.listAwaitedPeerRecords()[resolver.GetProbeSuffixKey(getGateway(secondAtFirst.subnets[0]))]), &suffix)
+				firstAtSecond.recordTunnelReport(append(taskReport{byte(next)}, suffix...), now)
+			}
+			if applied.recordWrite(next, secondPeers.hasSenderOnPreviousTunnel(now), now); api.TunnelKind(applied.kind.Load()) == next {
+				second.Tunnel.AppliedKind = next
+			}
 		}
 	}
-	runAgent(first, secondAtFirst)
+	firstPeers.refreshTransport(secondAtFirst, now)
+	require.Equal(t, vxlanTransport, secondAtFirst.sendTransport)
 	first.IsDown, second.IsDown = true, false
-	runAgent(second, firstAtSecond)
-	require.True(t, firstAtSecond.uses(secondAtFirst.sendTransport), "before the second worker's acknowledgement")
-	second.Tunnel.AppliedKind = next
-	runAgent(second, firstAtSecond)
-	var violation error
-	if !firstAtSecond.uses(secondAtFirst.sendTransport) {
-		violation = errors.New("the second worker does not accept the tunnel on which the first sends")
-	}
-	knownissue.ExpectFailure(t, "NET-83", violation)
+	runSecondAgent(true)
+	require.True(t, firstAtSecond.uses(vxlanTransport), "the first worker's agent is stopped")
+
+	first.IsDown = false
+	firstPeers.refreshTransport(secondAtFirst, now)
+	runSecondAgent(true)
+	require.False(t, firstAtSecond.uses(vxlanTransport), "the first worker's agent has returned")
+
+	second.Tunnel.AppliedKind, applied = previous, &appliedTunnel{}
+	firstAtSecond.recordTunnelReport(taskReport{byte(next), 1}, now)
+	runSecondAgent(false)
+	require.Equal(t, next, second.Tunnel.AppliedKind, "the first worker's machine has failed")
 }
 
 func TestWorkerAcknowledgesATunnelOnlyOnceItSendsOnIt(t *testing.T) {
@@ -76,7 +94,7 @@ func TestWorkerAcknowledgesATunnelOnlyOnceItSendsOnIt(t *testing.T) {
 		age      time.Duration
 		expected api.TunnelKind
 	}{{0, 0}, {transportSwitchDelay, 0}, {tunnelAcknowledgementDelay, api.TunnelKind_TUNNEL_KIND_VXLAN}} {
-		router.path.applied.recordWrite(api.TunnelKind_TUNNEL_KIND_VXLAN, now.Add(step.age))
+		router.path.applied.recordWrite(api.TunnelKind_TUNNEL_KIND_VXLAN, false, now.Add(step.age))
 		require.Equal(t, step.expected, router.GetAppliedTunnel(), "after %v", step.age)
 	}
 }

@@ -112,7 +112,7 @@ func (d *dataPath) update(ctx context.Context, changes inputs, isCheck bool) err
 		return err
 	}
 	d.respondToSenders(time.Now())
-	d.applied.recordWrite(d.peers.settings.GetTunnel(), time.Now())
+	d.applied.recordWrite(d.peers.settings.GetTunnel(), d.peers.hasSenderOnPreviousTunnel(time.Now()), time.Now())
 	d.flows.removeAddresses(d.planner.balancers.staleAddresses)
 	clear(d.planner.balancers.staleAddresses)
 	return nil
@@ -195,6 +195,7 @@ func (d *dataPath) planSubnets() {
 	addVXLANSenders(elements, d.peers)
 	addNumberingSubnets(elements, d.peers)
 	d.planner.elements.replace(routerOwner{}, elements)
+	d.planner.records.replace(awaitedPeersOwner{}, d.peers.listAwaitedPeerRecords())
 }
 
 func (d *dataPath) probePeers(ctx context.Context) {

@@ -44,6 +44,8 @@ type peer struct {
 	confirmedSubnet netip.Prefix
 	// reportedTunnel is the setting in the peer's last response since its transport has changed. Unlike probeState, it outlasts the probes.
 	reportedTunnel api.TunnelKind
+	// usedPreviousTunnelAt is the time of the last response, if that says that the peer sends to this worker on the previous tunnel.
+	usedPreviousTunnelAt time.Time
 
 	transportState
 	probeState

@@ -356,6 +356,7 @@ func (p *planner) findIngressTask(port Port) *localTask {
 
 // taskReport tells other workers which tasks can take connections. For each subnet, it has its first address and one bit for each
 // host. The response to a probe ends with one more byte, the api.TunnelKind, which release 0.4.0 omits and ignores.
+// A further byte says that the responder still sends to the prober on the previous tunnel. Release 0.5.0 omits and ignores that.
 type taskReport []byte
 
 const reportEntryBytes = 4 + directory.SubnetSize/8
@@ -376,6 +377,8 @@ func (r taskReport) getTunnel() api.TunnelKind {
 	}
 	return api.TunnelKind(r[len(r)/reportEntryBytes*reportEntryBytes])
 }
+
+func (r taskReport) isOnPreviousTunnel() bool { return len(r)%reportEntryBytes > 1 }
 
 func (r taskReport) add(address netip.Addr) taskReport {
 	if r.getBitIndex(address) < 0 {

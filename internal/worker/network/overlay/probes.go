@@ -96,9 +96,10 @@ func (pr *prober) probePeers(
 			pr.sendProbe(p)
 		}
 	}
+	now := time.Now()
 	for _, p := range peers.ordered {
-		if !selected[p] && peers.needsTunnelReport(p) {
-			// Such a peer has this worker's route, so it needs no introduction. Its silence is no fault, because it may be down.
+		if !selected[p] && (peers.needsTunnelReport(p) || peers.mayAwaitThisWorker(p, pr.startedAt, now)) {
+			// A peer that sends to this worker has its route, so it needs no introduction. Its silence is no fault, because it may be down.
 			pr.sendProbe(p)
 		}
 	}
@@ -118,7 +119,7 @@ func (pr *prober) receiveResponse(peers *peerSet, payload []byte, sender netip.A
 	if p == nil || sender != getGateway(getSubnet(sender)) || len(payload) < resolver.ProbeBytes {
 		return
 	}
-	p.reportedTunnel = taskReport(payload[resolver.ProbeBytes:]).getTunnel()
+	p.recordTunnelReport(payload[resolver.ProbeBytes:], time.Now())
 	if !pr.probed[p] {
 		return
 	}

@@ -3,6 +3,7 @@ package resolver
 import (
 	"errors"
 	"net"
+	"slices"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -53,7 +54,11 @@ func serveProbes(directory Directory, probes net.PacketConn) error {
 				report[process.BitIndex/8] &^= 1 << (process.BitIndex % 8)
 			}
 		}
+		var suffix []byte
+		if source, isUDP := sender.(*net.UDPAddr); isUDP && len(report) > 0 {
+			directory.readRecord(GetProbeSuffixKey(source.AddrPort().Addr().Unmap()), &suffix)
+		}
 		// The sender counts a response that cannot be sent as lost.
-		_, _ = probes.WriteTo(append(probe[:ProbeBytes], report...), sender)
+		_, _ = probes.WriteTo(slices.Concat(probe[:ProbeBytes], report, suffix), sender)
 	}
 }

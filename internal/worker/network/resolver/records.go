@@ -42,6 +42,9 @@ func GetNetworkKey(network string) Key { return Key("3" + network) }
 // ProbeKey is the key of the bytes that the resolver appends to each probe.
 const ProbeKey Key = "4"
 
+// GetProbeSuffixKey returns the key of the bytes that follow those with ProbeKey in a response to the gateway of one worker.
+func GetProbeSuffixKey(gateway netip.Addr) Key { return Key("7" + gateway.String()) }
+
 // Client is a local task.
 type Client struct {
 	Networks []string `json:"networks,omitempty"`
