@@ -1,4 +1,4 @@
-# NET-83: a worker whose agent stops during a change of the tunnel can lose a returning peer (open)
+# NET-83: a worker whose agent stops during a change of the tunnel can lose a returning peer
 
 **Found** as a stated limit of the fix of [NET-32](net-32-undone-tunnel-change.md).
 
@@ -8,8 +8,12 @@
 
 **Cause.** An acknowledgement says that a worker accepts the new tunnel, and not that it sends on it to every peer.
 
-**Why it is not fixed.** Accepting the previous tunnel from every worker that is down would reopen VXLAN long after a change to WireGuard. A fix needs a second acknowledgement in the directory. It was not built.
+**Fix.** A's resolver, which outlives its agent, adds a byte to its responses to B while A sends to B on the previous tunnel. B probes the peers that had acknowledged before it learned of the change, and
+withholds its own acknowledgement while one of them says so. `network show` lists B as pending meanwhile, so VXLAN is never open without a sign of it. A response counts for 13 s, so a dead machine keeps nothing pending.
+On real workers in a full mesh, 205 of 990 requests failed before the fix. None failed after it, in one run with each layout.
 
-**Workaround.** Start A's agent.
+**Rejected.** Accepting the previous tunnel from every worker that is down would reopen VXLAN long after a change to WireGuard. A second acknowledgement in the directory needs a feature level.
 
-**Test.** `TestReturningWorkerAcceptsTheTunnelOfAStoppedAgent` is expected to fail.
+**Limits.** Both agents must be of this release. If the two machines also lose each other for more than 13 s before A's agent returns, B acknowledges.
+
+**Tests.** `TestReturningWorkerAcceptsTheTunnelOfAStoppedAgent` and `TestResponseToAProbeEndsWithTheSuffixOfItsSender`.

@@ -22,9 +22,6 @@ type script struct {
 var knownIssues = []knownIssue{
 	{id: "TOOL-8", scripts: []script{{path: "operations/level1-raise-reruns-job.py", dependsOnTiming: true, oldCommit: release.Level1Commit}}},
 	{id: "HALT-80", scripts: []script{{path: "scale/simultaneous-start-fills-manager-link.py", dependsOnTiming: true}}},
-	{id: "NET-95", scripts: []script{{path: "containers/tunnel-change-cuts-off-stopped-agent.sh"}}},
-	{id: "NET-96", scripts: []script{{path: "containers/route-in-use-is-dropped.sh"}}},
-	{id: "NET-97", scripts: []script{{path: "containers/dead-task-regains-traffic.sh"}}},
 	{id: "NET-98", scripts: []script{{path: "containers/new-client-misses-stopped-agent.sh"}}},
 	{id: "CLIENT-75", scripts: []script{{path: "containers/port-handover-is-silent.sh"}}},
 	{id: "TASK-215", scripts: []script{{path: "containers/log-cache-ignores-limits.sh"}}},
