@@ -29,6 +29,7 @@ func (o *Orchestrator) DeployService(commandID certificate.Hash, operation *api.
 	}
 	next.Replicas = nil
 	if existing != nil {
+		spec.ShareEnvironment(next.GetTask(), existing.Config.Spec.GetTask())
 		secrets = o.rules.keepStatedSecrets(existing.Config.Spec, operation.GetSpec(), secrets)
 	}
 	if err := cmp.Or(checkWriteMode(operation, existing), o.selectRuntime(existing, next), resolveSecrets(next, secrets),

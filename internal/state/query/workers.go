@@ -39,8 +39,8 @@ func (q *Reader) GetWorkerSpec(index uint32) *api.WorkerSpec {
 // ListWorkers iterates over all workers in index order.
 func (q *Reader) ListWorkers() iter.Seq2[uint32, *api.WorkerSpec] {
 	return func(yield func(uint32, *api.WorkerSpec) bool) {
-		for index, w := range q.store.Workers.Ascend(0) {
-			if !yield(index, w.Spec) {
+		for w := range q.store.ListWorkersWithStatus() {
+			if !yield(w.Index, w.Spec) {
 				return
 			}
 		}

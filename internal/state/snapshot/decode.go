@@ -8,6 +8,7 @@ import (
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/internal/state/parallel"
+	"github.com/quorate/quorate/internal/state/spec"
 	"github.com/quorate/quorate/internal/state/store"
 	"github.com/quorate/quorate/internal/state/table"
 	"github.com/quorate/quorate/internal/wire/statepb"
@@ -110,6 +111,9 @@ func decodeService(batch *recordBatch) *decodedService {
 	batch.readMessage(&service.history)
 	if batch.err = cmp.Or(batch.err, checkRevisions(service.record.GetId(), service.history.GetRevisions())); batch.err != nil {
 		return nil
+	}
+	for index, revisions := 1, service.history.GetRevisions(); index < len(revisions); index++ {
+		spec.ShareEnvironment(revisions[index].GetSpec().GetTask(), revisions[index-1].GetSpec().GetTask())
 	}
 	service.config = store.ParseConfig(service.record.GetId(), &service.history)
 	service.slots = make([]decodedSlot, batch.readUint())

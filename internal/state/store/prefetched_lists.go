@@ -8,11 +8,11 @@ import (
 	"github.com/quorate/quorate/internal/state/table"
 )
 
-// A snapshot reads every record once, so nearly every pointer that it follows is a cache miss. These iterators overlap the
-// misses of a batch of records, one link at a time.
+// A snapshot, or a scan of the fleet, reads every record once, so nearly every pointer that it follows is a cache miss. These iterators
+// overlap the misses of a batch of records, one link at a time.
 
-// snapshotBatchSize is the number of workers or services whose records fit in the second-level cache together.
-const snapshotBatchSize = 16
+// listBatchSize is the number of workers or services whose records fit in the second-level cache together.
+const listBatchSize = 16
 
 // ListPrefetchedWorkers iterates over the workers in order, each after loading what its snapshot records consist of.
 func (st *Store) ListPrefetchedWorkers() iter.Seq[*Worker] {
@@ -24,13 +24,17 @@ func (st *Store) ListPrefetchedServices() iter.Seq[*Service] {
 	return listInBatches(&st.Services, prefetchServiceRecords)
 }
 
+// ListWorkersWithStatus iterates over the workers in order, each after loading what NeedsCondition reads.
+func (st *Store) ListWorkersWithStatus() iter.Seq[*Worker] {
+	return listInBatches(&st.Workers, prefetchWorkerStatuses)
+}
+
 func listInBatches[T any](all *table.DenseArray[T], prefetchBatch func([]*T)) iter.Seq[*T] {
 	return func(yield func(*T) bool) {
-		batch, remainingCount := make([]*T, 0, snapshotBatchSize), all.Len()
+		batch, remainingCount := make([]*T, 0, listBatchSize), all.Len()
 		for _, record := range all.Ascend(0) {
-			prefetch.Object(record)
 			batch, remainingCount = append(batch, record), remainingCount-1
-			if len(batch) < snapshotBatchSize && remainingCount > 0 {
+			if len(batch) < listBatchSize && remainingCount > 0 {
 				continue
 			}
 			prefetchBatch(batch)
@@ -44,7 +48,29 @@ func listInBatches[T any](all *table.DenseArray[T], prefetchBatch func([]*T)) it
 	}
 }
 
+func prefetchWorkerStatuses(workers []*Worker) {
+	for _, w := range workers {
+		prefetch.Object(&w.workerDetails)
+	}
+	for _, w := range workers {
+		prefetch.Object(w.workerDetails)
+	}
+	for _, w := range workers {
+		prefetch.Object(w.Spec)
+		prefetch.Object(w.Tunnel)
+		prefetch.Object(w.StoreStatus)
+	}
+	for _, w := range workers {
+		prefetch.String(w.Spec.GetAddress())
+		prefetch.Slice(w.Tunnel.GetPublicKey())
+		prefetch.Slice(w.StoreStatus.GetKey())
+	}
+}
+
 func prefetchWorkerRecords(workers []*Worker) {
+	for _, w := range workers {
+		prefetch.Object(w)
+	}
 	for _, w := range workers {
 		w.Tasks.records.PrefetchAll()
 		prefetch.Object(w.workerDetails)
@@ -69,6 +95,9 @@ func prefetchWorkerRecords(workers []*Worker) {
 }
 
 func prefetchServiceRecords(services []*Service) {
+	for _, s := range services {
+		prefetch.Object(s)
+	}
 	for _, s := range services {
 		s.prefetchLinks()
 		prefetch.Object(s.Rollout.Cause)
