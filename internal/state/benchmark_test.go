@@ -8,6 +8,7 @@ import (
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/internal/wire/statepb"
+	"github.com/quorate/quorate/internal/wire/validity"
 	"github.com/stretchr/testify/require"
 )
 
@@ -102,4 +103,39 @@ func BenchmarkScaleCommands(b *testing.B) {
 			})
 		}
 	}
+}
+
+// BenchmarkRegionFailsAndReturns measures the blocks that mark as many of 100,000 workers down and up as one report can name.
+func BenchmarkRegionFailsAndReturns(b *testing.B) {
+	const workerCount = 100_000
+	c := newCluster(b)
+	for first := 0; first < workerCount; first += 1000 {
+		var operations []*api.Operation
+		for index := range 1000 {
+			operations = append(operations, buildAddWorker(fmt.Sprint("w", first+index)))
+		}
+		c.applyOperations(operations...)
+	}
+	var indexes []uint32
+	for index := range uint32(validity.MaxReportWorkers) {
+		indexes = append(indexes, index)
+	}
+	measureBlock := func(name string, report *statepb.Report, expectedDownCount int) {
+		block := Block{Height: c.state.Height() + 1, Reports: c.buildReports(report, 0, 1, 2)}
+		var next *State
+		b.Run(name, func(b *testing.B) {
+			for b.Loop() {
+				next, _ = c.state.Execute(block)
+			}
+			require.Equal(b, expectedDownCount, next.getStore().Totals.DownWorkers)
+		})
+		c.executeBlock(block.Reports)
+	}
+	measureBlock("suspect", &statepb.Report{UnresponsiveWorkers: indexes}, 0)
+	measureBlock("down", &statepb.Report{UnresponsiveWorkers: indexes}, len(indexes))
+	measureBlock("outdated", &statepb.Report{UnresponsiveWorkers: indexes}, len(indexes))
+	for c.state.HasWork() {
+		c.executeBlock(nil)
+	}
+	measureBlock("up", &statepb.Report{ResponsiveWorkers: indexes}, 0)
 }

@@ -163,12 +163,21 @@ func (c witnessController) applyLivenessClaims() {
 		unresponsiveLists[index], responsiveLists[index] = reporters[index].GetUnresponsiveWorkers(), reporters[index].GetResponsiveWorkers()
 	}
 	c.applyConditions(reporters)
+	c.getStore().WorkerSets.BatchStatusChanges(func() {
+		c.markWorkersUp(responsiveLists)
+		c.markWorkersDown(reporters, unresponsiveLists)
+	})
+}
+
+func (c witnessController) markWorkersUp(responsiveLists [certificate.ManagerCount][]uint32) {
 	for _, worker := range listClaimedWorkers(responsiveLists, certificate.Witnesses) {
 		if c.Fleet().GetWorkerSpec(worker) != nil && c.Fleet().IsWorkerDown(worker) {
 			c.orchestrator.SetWorkerUp(worker)
 		}
 	}
+}
 
+func (c witnessController) markWorkersDown(reporters [certificate.ManagerCount]*statepb.Reporter, unresponsiveLists [certificate.ManagerCount][]uint32) {
 	unresponsive := slices.DeleteFunc(listClaimedWorkers(unresponsiveLists, certificate.Quorum), func(worker uint32) bool {
 		return c.Fleet().GetWorkerSpec(worker) == nil || c.Fleet().IsWorkerDown(worker)
 	})

@@ -99,6 +99,21 @@ func TestAddInPlaceAgreesWithAMap(t *testing.T) {
 	}
 }
 
+func TestRemoveInPlaceAgreesWithWith(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 1))
+	expected, _ := makeRandomSet(random)
+	actual, members := slices.Clone(expected), slices.Collect(expected.All())
+	if len(members) <= WordSize {
+		t.Fatalf("the set has only %d members", len(members))
+	}
+	for _, position := range random.Perm(len(members)) {
+		expected, actual = expected.With(members[position], false), actual.RemoveInPlace(members[position])
+		if !slices.Equal(expected, actual) {
+			t.Fatalf("the set without %d is %v, expected %v", members[position], actual, expected)
+		}
+	}
+}
+
 func TestSelectAtLeastAgreesWithComparisons(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 3))
 	for range 2000 {

@@ -20,7 +20,7 @@ type Word struct {
 // First returns the lowest member of a word that is not empty.
 func (w Word) First() uint32 { return w.Index*WordSize + uint32(bits.TrailingZeros64(w.Bits)) }
 
-// Set is a list of non-empty words, sorted by index. No method but AddInPlace modifies its receiver.
+// Set is a list of non-empty words, sorted by index. Only AddInPlace and RemoveInPlace modify their receiver.
 type Set []Word
 
 // SkipTo returns the words whose index is at least index.
@@ -77,6 +77,15 @@ func (s Set) AddInPlace(member uint32) Set {
 		s = slices.Insert(s, position, Word{Index: member / WordSize})
 	}
 	s[position].Bits |= 1 << (member % WordSize)
+	return s
+}
+
+// RemoveInPlace is With for a member that leaves a set that nothing else refers to. It modifies s.
+func (s Set) RemoveInPlace(member uint32) Set {
+	position := len(s) - len(s.SkipTo(member/WordSize))
+	if s[position].Bits &^= 1 << (member % WordSize); s[position].Bits == 0 {
+		return slices.Delete(s, position, position+1)
+	}
 	return s
 }
 

@@ -56,6 +56,8 @@ type workerSets struct {
 
 	// isExclusive is set while no other version shares the sets.
 	isExclusive bool
+	// isBatching is set during BatchStatusChanges, and each of the others once that has copied its set.
+	isBatching, ownsSchedulable, ownsUnreconciled bool
 }
 
 func (ws *workerSets) fork() workerSets {
@@ -63,6 +65,14 @@ func (ws *workerSets) fork() workerSets {
 	fork.ByTerm, fork.byCapacity, fork.workerLoads = ws.ByTerm.Fork(), ws.byCapacity.Fork(), ws.workerLoads.fork()
 	fork.byTunnelKey = ws.byTunnelKey.Fork()
 	return fork
+}
+
+// BatchStatusChanges calls change, which may change the status of many workers. The sets are written in place
+// meanwhile, so it must neither fork the store nor search for workers: a bitmap.Arena remembers sets by their addresses.
+func (ws *workerSets) BatchStatusChanges(change func()) {
+	ws.isBatching = true
+	change()
+	ws.isBatching, ws.ownsSchedulable, ws.ownsUnreconciled = false, false, false
 }
 
 // indexStatus follows each change of the status of w, which was previous.
@@ -78,9 +88,9 @@ func (ws *workerSets) indexStatus(w *Worker, previous *WorkerStatus) {
 	if ws.Schedulable.Has(w.Index) != w.IsSchedulable() {
 		ws.toggleSchedulable(w.Index)
 	}
-	ws.Schedulable = ws.updateSet(ws.Schedulable, w.Index, w.IsSchedulable())
+	ws.Schedulable = ws.updateStatusSet(ws.Schedulable, &ws.ownsSchedulable, w.Index, w.IsSchedulable())
 	ws.Suspected = ws.updateSet(ws.Suspected, w.Index, w.Problem.GetIsSuspected())
-	ws.Unreconciled = ws.updateSet(ws.Unreconciled, w.Index, w.ReconcileCause != nil)
+	ws.Unreconciled = ws.updateStatusSet(ws.Unreconciled, &ws.ownsUnreconciled, w.Index, w.ReconcileCause != nil)
 }
 
 func (ws *workerSets) indexTerm(term spec.Term, index uint32, present bool) {
@@ -113,6 +123,22 @@ func (ws *workerSets) updateSet(set bitmap.Set, index uint32, present bool) bitm
 		return set.AddInPlace(index)
 	}
 	return set.With(index, present)
+}
+
+// updateStatusSet is updateSet, which copies set only for the first change of a batch.
+func (ws *workerSets) updateStatusSet(set bitmap.Set, isOwned *bool, index uint32, present bool) bitmap.Set {
+	switch {
+	case !ws.isBatching:
+		return ws.updateSet(set, index, present)
+	case set.Has(index) == present:
+		return set
+	case !*isOwned:
+		*isOwned = true
+		return set.With(index, present)
+	case present:
+		return set.AddInPlace(index)
+	}
+	return set.RemoveInPlace(index)
 }
 
 // indexMember adds a worker to the set under key, or deletes it. Empty sets are not stored.
