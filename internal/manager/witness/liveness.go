@@ -7,6 +7,7 @@ import (
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/state"
+	"github.com/quorate/quorate/internal/state/prefetch"
 	"github.com/quorate/quorate/internal/wire/statepb"
 	"github.com/quorate/quorate/internal/wire/streampb"
 	"github.com/quorate/quorate/internal/wire/validity"
@@ -45,6 +46,7 @@ func (w *Witness) ScanWorkers(committed *state.State, now time.Time) (isOverload
 		if index%scanBatchWorkers == 0 {
 			w.yieldMutex()
 		}
+		w.prefetchWorkersAfter(committed, index)
 		observed := w.getScannedObservation(index, spec)
 		if observed.firstScanAt.IsZero() {
 			if observed.firstScanAt = now; observed.lastSeenAt.IsZero() && observed.suspendedUntil.IsZero() {
@@ -119,6 +121,15 @@ func (w *Witness) SuspendUnseenTimeouts(until time.Time) {
 // permitsLease reports whether a quorum remains without the managers in unresponsiveMask.
 func permitsLease(unresponsiveMask uint32) bool {
 	return bits.OnesCount32(unresponsiveMask) <= certificate.ManagerCount-certificate.Quorum
+}
+
+// prefetchWorkersAfter overlaps the cache misses of the next workers, which would be most of the time of a scan.
+func (w *Witness) prefetchWorkersAfter(committed *state.State, index uint32) {
+	const distance = 4
+	committed.Fleet().PrefetchStatusesAfter(index)
+	if next := int(index) + distance; next < len(w.scanned) {
+		prefetch.Object(w.scanned[next].observed)
+	}
 }
 
 // getScannedObservation saves the lookup by key, and its cache misses, while a worker's spec is unchanged.
