@@ -2,9 +2,8 @@ package orchestrator
 
 import (
 	"slices"
-	"strconv"
 
-	"google.golang.org/protobuf/reflect/protoreflect"
+	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/internal/state/spec"
@@ -83,7 +82,7 @@ func (a *volumeAdmission) checkPassedSettings(twins []serviceTransition) error {
 	for index, t := range twins {
 		for _, setting := range gained[index] {
 			if predecessor := previousOwners[setting]; predecessor != nil {
-				if err := a.checkPredecessor(t.next, predecessor, "this program and this value of "+spec.Quote(string(setting.field.Name()))); err != nil {
+				if err := a.checkPredecessor(t.next, predecessor, "this program and another of these settings"); err != nil {
 					return err
 				}
 			}
@@ -104,11 +103,11 @@ func (a *volumeAdmission) checkPredecessor(s, predecessor *store.Service, passed
 	return a.charge(0)
 }
 
-// specSetting is the value of a field of a service's spec, or one element of that field.
+// specSetting is the encoding of a field of a service's spec, or of one element of that field.
 type specSetting struct {
-	field protoreflect.FieldDescriptor
-	// value begins with the numbers of the enclosing fields.
-	value string
+	// messageIndex tells the messages of listSettings apart.
+	messageIndex int
+	encoding     string
 }
 
 // listSettings returns all that the spec of s sets, except for the replica count, which ordinary scaling passes between services. It is
@@ -118,46 +117,30 @@ func (a *volumeAdmission) listSettings(s *store.Service) []specSetting {
 		return nil
 	}
 	service := s.Config.Spec.CloneVT()
-	service.Replicas = nil
+	task, placement := service.Task, service.GetPlacement()
+	container := task.GetContainer()
+	service.Replicas, service.Task, service.Placement, task.Container = nil, nil, nil, nil
 	// A stack file gives each attachment the name of its service as an alias.
-	for _, attachment := range service.GetTask().GetNetworks() {
+	for _, attachment := range task.Networks {
 		for _, alias := range attachment.Aliases {
-			service.Task.Networks = append(service.Task.Networks, &api.NetworkAttachment{Name: attachment.Name, Aliases: []string{alias}})
+			task.Networks = append(task.Networks, &api.NetworkAttachment{Name: attachment.Name, Aliases: []string{alias}})
 		}
 		attachment.Aliases = nil
 	}
-	settings := appendSettings(nil, service.ProtoReflect(), "")
-	a.cost += registrationCost + len(settings) + service.SizeVT()>>6
+	var settings []specSetting
+	for index, message := range []api.Message{service, task, placement, container} {
+		for encoded := api.Encode(message); len(encoded) > 0; {
+			_, _, size := protowire.ConsumeField(encoded)
+			settings, encoded = append(settings, specSetting{index, string(encoded[:size])}), encoded[size:]
+			a.cost += 1 + size>>6
+		}
+	}
+	a.cost += registrationCost
 	return settings
 }
 
 func hasOrigin(s *store.Service) bool {
 	return slices.ContainsFunc(s.Config.Bindings, func(b store.Binding) bool { return b.Origin != "" })
-}
-
-func appendSettings(settings []specSetting, message protoreflect.Message, prefix string) []specSetting {
-	fields := message.Descriptor().Fields()
-	for index := range fields.Len() {
-		switch field := fields.Get(index); {
-		case !message.Has(field):
-		case field.IsList():
-			for list, position := message.Get(field).List(), 0; position < list.Len(); position++ {
-				settings = append(settings, specSetting{field, prefix + formatSetting(field, list.Get(position))})
-			}
-		case field.Message() != nil:
-			settings = appendSettings(settings, message.Get(field).Message(), prefix+strconv.Itoa(int(field.Number()))+".")
-		default:
-			settings = append(settings, specSetting{field, prefix + formatSetting(field, message.Get(field))})
-		}
-	}
-	return settings
-}
-
-func formatSetting(field protoreflect.FieldDescriptor, value protoreflect.Value) string {
-	if field.Message() != nil {
-		return "=" + string(api.Encode(value.Message().Interface().(api.Message)))
-	}
-	return "=" + value.String()
 }
 
 // subtractSettings returns the elements of minuend that subtrahend lacks.

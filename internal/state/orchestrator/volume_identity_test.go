@@ -220,13 +220,13 @@ func TestSuccessorMustStateWhetherItGetsAGeneratedVolume(t *testing.T) {
 	runIdentityCases(t, map[string]identityCase{
 		"exchanged names of twins, with a new tag": {
 			existing: twins, deployed: listSpecs(makeTwin("b", "postgres:17", "orders", "back", ""), makeTwin("a", "postgres:17", "users", "back", "")),
-			message: `service "shop_a" has used with this program and this value of "labels"`, keepsData: true,
+			message: `service "shop_a" has used with this program and another of these settings`, keepsData: true,
 			remedy: listSpecs(makeTwin("b", "postgres:17", "orders", "back", "shop_a"), makeTwin("a", "postgres:17", "users", "back", "shop_b")),
 		},
 		"exchanged names of twins on two networks": {
 			existing: listSpecs(makeTwin("a", "postgres", "db", "front", ""), makeTwin("b", "postgres", "db", "back", "")),
 			deployed: listSpecs(makeTwin("b", "postgres", "db", "front", ""), makeTwin("a", "postgres", "db", "back", "")),
-			message:  `this value of "networks"`, keepsData: true,
+			message:  "another of these settings", keepsData: true,
 			remedy: listSpecs(makeTwin("b", "postgres", "db", "front", "shop_a"), makeTwin("a", "postgres", "db", "back", "shop_b")),
 		},
 		"twin takes the name of a removed one": {
