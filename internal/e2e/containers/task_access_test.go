@@ -36,7 +36,7 @@ func (f *fixture) pushBusybox() string {
 	files := fstest.MapFS{
 		"bin/busybox": {Data: lo.Must(os.ReadFile(lo.Must(exec.LookPath("busybox")))), Mode: 0o755}, "tmp": {Mode: fs.ModeDir | fs.ModeSticky | 0o777},
 	}
-	for name := range strings.FieldsSeq("sh tar mv rm ls httpd ps sleep cat nc stty sha256sum id") {
+	for name := range strings.FieldsSeq("sh tar cp mv rm ls httpd ps sleep cat nc stty sha256sum id") {
 		files["bin/"+name] = &fstest.MapFile{Data: []byte("busybox"), Mode: fs.ModeSymlink | 0o777}
 	}
 	image := lo.Must(dockertest.BuildImage(files, v1.Config{Env: []string{"PATH=/bin"}, Labels: map[string]string{"test": f.directory}}))
