@@ -82,6 +82,10 @@ type Config struct {
 	// KeepsEndpointsInMemory saves an fsync for each change, and loses the endpoints at a restart. It is only for many
 	// agents on one disk, as in the lab (journal/endpoint-distribution.md).
 	KeepsEndpointsInMemory bool
+	// DirectorySlots, if set, has an element for each agent of the process that is verifying a directory update. With a capacity
+	// below the number of processors, no heartbeat or assignment waits behind other agents' proofs when CPU time is short. An agent
+	// with a process of its own verifies one update at a time, and needs none (journal/directory-cost.md).
+	DirectorySlots chan struct{}
 	// Logger is optional.
 	Logger *slog.Logger
 	// Metrics is optional.

@@ -71,17 +71,34 @@ func (p *directoryPoller) run(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		case response := <-p.directoryResponses:
-			p.acceptUpdate(response)
+			p.acceptUpdates(ctx, response)
 		case <-p.config.Endpoints.GetSelectionSignal():
 			p.sendRequest()
 		case <-timer.C:
-			timer.Reset(addJitter(directoryPollInterval))
 			// A request that is older than a waiting response would fetch the same changes again.
-			for range len(p.directoryResponses) {
-				p.acceptUpdate(<-p.directoryResponses)
+			if len(p.directoryResponses) > 0 {
+				p.acceptUpdates(ctx, <-p.directoryResponses)
 			}
+			timer.Reset(addJitter(directoryPollInterval))
 			p.sendRequest()
 		}
+	}
+}
+
+// acceptUpdates accepts first and the responses that wait behind it. The agent sends no poll meanwhile, so one that lacks
+// CPU time gets fewer updates with more changes each, and has no backlog when the CPU time returns.
+func (p *directoryPoller) acceptUpdates(ctx context.Context, first directoryResponse) {
+	if slots := p.config.DirectorySlots; slots != nil {
+		select {
+		case slots <- struct{}{}:
+			defer func() { <-slots }()
+		case <-ctx.Done():
+			return
+		}
+	}
+	p.acceptUpdate(first)
+	for range len(p.directoryResponses) {
+		p.acceptUpdate(<-p.directoryResponses)
 	}
 }
 

@@ -122,7 +122,7 @@ func (p *prover) appendReference(n *Node) {
 
 // Verify returns the directory with rootHash, pruned to q. base is an earlier result for q, or nil.
 func (q Query) Verify(rootHash certificate.Hash, proof []byte, base *Node) (*Node, error) {
-	return q.VerifyInto(new(PathBuffer), rootHash, proof, base)
+	return q.VerifyInto(new(PathBuffer), rootHash, proof, q.FindContent(base))
 }
 
 // PathBuffer is reusable memory for the nodes of a proof above its content. Those are half of a poll's nodes, and the next proof
@@ -133,13 +133,13 @@ type PathBuffer struct {
 	neededCount int
 }
 
-// VerifyInto is Verify, and overwrites the earlier result that buffer has held, which must not be base. The
-// Selection.FindContent of that result stays valid.
-func (q Query) VerifyInto(buffer *PathBuffer, rootHash certificate.Hash, proof []byte, base *Node) (*Node, error) {
+// VerifyInto is Verify with the Selection.FindContent of its base. It overwrites the earlier result that buffer has held,
+// whose content stays valid.
+func (q Query) VerifyInto(buffer *PathBuffer, rootHash certificate.Hash, proof []byte, baseContent *Node) (*Node, error) {
 	clear(buffer.nodes)
 	*buffer = PathBuffer{nodes: slices.Grow(buffer.nodes[:0], min(buffer.neededCount, maxProofDepth))}
 	v := verifier{walker: q.newWalker(), remaining: proof, pathBuffer: buffer}
-	v.references = newResolver(v.findContent(base), len(proof))
+	v.references = newResolver(baseContent, len(proof))
 	root := v.readNode(scopeLevel, 0, true, nil)
 	switch {
 	case v.err != nil:

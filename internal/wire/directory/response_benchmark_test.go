@@ -23,7 +23,7 @@ func BenchmarkPoll(b *testing.B) {
 	root := previous
 	for network := range selectedCount {
 		query := Query{Selection: Selection{Scope: fmt.Sprint(network)}}
-		copies[query.Scope] = lo.Must(query.Verify(previous.GetHash(), query.Prove(previous, 0), nil))
+		copies[query.Scope] = query.FindContent(lo.Must(query.Verify(previous.GetHash(), query.Prove(previous, 0), nil)))
 		digest := query.ComputeDigest(query.FindContent(previous))
 		request.Queries = append(request.Queries, &workerpb.DirectoryQuery{Scope: query.Scope, Digest: digest, BaseHeight: 1})
 		if network%2 == 0 {

@@ -1,10 +1,11 @@
 package component
 
 import (
-	"slices"
 	"strings"
 	"sync"
 	"time"
+
+	"github.com/samber/lo"
 
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/verify/lab/trace"
@@ -18,10 +19,12 @@ import (
 type endpointConsumer struct {
 	mutex sync.Mutex
 	// lookups holds each network of each task, with the name that the task resolves there, if any.
-	lookups     map[uint64][]directory.Selection
-	view        discovery.View
-	updateCount int
-	removals    removalRecorder
+	lookups map[uint64][]directory.Selection
+	// networkSelections follows from lookups and from which networks of view are too large. It is nil after a change of those.
+	networkSelections []directory.Selection
+	view              discovery.View
+	updateCount       int
+	removals          removalRecorder
 	// routes is nil unless the worker poses as a container worker.
 	routes *peering.Table
 }
@@ -38,7 +41,7 @@ func (c *endpointConsumer) addTask(task driver.Task) {
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.lookups == nil {
+	if c.networkSelections = nil; c.lookups == nil {
 		c.lookups = map[uint64][]directory.Selection{}
 	}
 	for _, network := range task.Spec.Networks {
@@ -50,6 +53,7 @@ func (c *endpointConsumer) removeTask(taskID uint64) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	delete(c.lookups, taskID)
+	c.networkSelections = nil
 }
 
 func (c *endpointConsumer) ListSelections() (selections []directory.Selection) {
@@ -60,7 +64,13 @@ func (c *endpointConsumer) ListSelections() (selections []directory.Selection) {
 		c.routes.CheckHeldRoutes(time.Now(), func(uint32) peering.Connections { return peering.NoConnections })
 		selections = append(c.routes.ListSelections(), directory.Selection{Scope: directory.IngressScope})
 	}
-	selections = slices.Grow(selections, 3*len(c.lookups))
+	if c.networkSelections == nil {
+		c.networkSelections = c.listNetworkSelections()
+	}
+	return append(selections, c.networkSelections...)
+}
+
+func (c *endpointConsumer) listNetworkSelections() (selections []directory.Selection) {
 	for _, lookups := range c.lookups {
 		for _, lookup := range lookups {
 			network := directory.Selection{Scope: lookup.Scope}
@@ -69,7 +79,7 @@ func (c *endpointConsumer) ListSelections() (selections []directory.Selection) {
 			}
 		}
 	}
-	return selections
+	return lo.Uniq(selections)
 }
 
 func (c *endpointConsumer) GetSelectionSignal() <-chan struct{} { return nil }
@@ -77,11 +87,16 @@ func (c *endpointConsumer) GetSelectionSignal() <-chan struct{} { return nil }
 func (c *endpointConsumer) ApplyView(workerKey certificate.PublicKey, view discovery.View) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	hasChanged := false
 	for selection, content := range view {
-		if content.GetHash() != c.view[selection].GetHash() {
-			c.updateCount++
-			break
+		if previous := c.view[selection]; content != previous {
+			if hasChanged = hasChanged || content.GetHash() != previous.GetHash(); selection.IsTooLarge(content) != selection.IsTooLarge(previous) {
+				c.networkSelections = nil
+			}
 		}
+	}
+	if hasChanged {
+		c.updateCount++
 	}
 	c.removals.recordRemovals(c.view, view)
 	if c.view = view; c.routes != nil {

@@ -8,6 +8,7 @@ import (
 	"net/url"
 	"os"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"sync"
 	"time"
@@ -76,9 +77,13 @@ func RunFleet(ctx context.Context, options FleetOptions) error {
 			}
 			workers = slices.DeleteFunc(workers, func(w trace.Worker) bool { return w.Region != options.Region })
 		}
+		directorySlots := make(chan struct{}, max(1, runtime.GOMAXPROCS(0)*3/4))
 		group, ctx := errgroup.WithContext(ctx)
 		for _, w := range workers[len(workers)*options.Slice/options.SliceCount : len(workers)*(options.Slice+1)/options.SliceCount] {
-			host := &workerHost{process: p, worker: w, samplePeriod: samplePeriod, directory: filepath.Join(options.DataDirectory, url.PathEscape(w.Name))}
+			host := &workerHost{
+				process: p, worker: w, samplePeriod: samplePeriod, directorySlots: directorySlots,
+				directory: filepath.Join(options.DataDirectory, url.PathEscape(w.Name)),
+			}
 			group.Go(func() error {
 				if err := host.run(ctx, options.Driver); err != nil {
 					return fmt.Errorf("worker %s: %w", w.Name, err)
@@ -98,6 +103,8 @@ type workerHost struct {
 	driver    *recordingDriver
 	// samplePeriod is that of removalRecorder.
 	samplePeriod uint64
+	// directorySlots is shared by the hosts of the process.
+	directorySlots chan struct{}
 
 	mutex sync.Mutex
 	// revived is nil unless a fault keeps the agent down. It is closed when that ends.
@@ -170,6 +177,7 @@ func (h *workerHost) runAgent(ctx context.Context) error {
 		Key: key, Trust: p.Plan.Trust, DataDirectory: h.directory,
 		Driver: h.driver, Network: network, Logger: p.Logger.With("worker", h.worker.Name),
 		OnAssignment: h.driver.recordAssignmentUpdate, Endpoints: &h.driver.endpoints, KeepsEndpointsInMemory: true,
+		DirectorySlots: h.directorySlots,
 	})
 	if err != nil {
 		return err

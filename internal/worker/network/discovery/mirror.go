@@ -181,7 +181,7 @@ func (m *Mirror) AcceptUpdate(update *workerpb.DirectoryUpdate, managers *certif
 		if held == nil || position.IsBefore(held.position) || position == held.position && held.root != nil {
 			continue
 		}
-		root, err := query.VerifyInto(&m.sparePathBuffer, rootHash, proof.Nodes, held.root)
+		root, err := query.VerifyInto(&m.sparePathBuffer, rootHash, proof.Nodes, held.content)
 		if errors.Is(err, directory.ErrUnknownReference) {
 			if held.needsWholeProof || held.root == nil {
 				referenceError = cmp.Or(referenceError, ErrOutdatedReference)
