@@ -46,7 +46,7 @@ func (w *Witness) ScanWorkers(committed *state.State, now time.Time) (isOverload
 		if index%scanBatchWorkers == 0 {
 			w.yieldMutex()
 		}
-		w.prefetchWorkersAfter(committed, index)
+		w.prefetchObservationAfter(index)
 		observed := w.getScannedObservation(index, spec)
 		if observed.firstScanAt.IsZero() {
 			if observed.firstScanAt = now; observed.lastSeenAt.IsZero() && observed.suspendedUntil.IsZero() {
@@ -123,10 +123,9 @@ func permitsLease(unresponsiveMask uint32) bool {
 	return bits.OnesCount32(unresponsiveMask) <= certificate.ManagerCount-certificate.Quorum
 }
 
-// prefetchWorkersAfter overlaps the cache misses of the next workers, which would be most of the time of a scan.
-func (w *Witness) prefetchWorkersAfter(committed *state.State, index uint32) {
+// prefetchObservationAfter overlaps the cache misses of a later worker with the scan of those before it.
+func (w *Witness) prefetchObservationAfter(index uint32) {
 	const distance = 4
-	committed.Fleet().PrefetchStatusesAfter(index)
 	if next := int(index) + distance; next < len(w.scanned) {
 		prefetch.Object(w.scanned[next].observed)
 	}
