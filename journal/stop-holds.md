@@ -52,6 +52,10 @@ With routes on demand and a late worker of the replacement, the slowest request 
 
 ## What updates lose
 
+A stop-first update of four replicas on three timely container workers, one batch each, took 12.0 s before, 11.9 s in a full mesh, and 43.4 s with routes on demand. The removal of a task that only sends took 2.2 to 2.4 s in all three (one run each).
+
 - With routes on demand, or above 65 container workers, each stop of a listening task takes 10 s instead of 2 s. A rollout of ten batches takes 80 s longer. A higher `parallelism` or an explicit `stop_delay` regains that.
 - In a smaller full mesh, the same holds while one worker is silent and not yet down, or runs release 0.5.0.
 - A task that is stopped within 5 s of becoming healthy can wait until it is 6 s old.
+
+Every worker also writes the records from which its resolver responds. In three alternating runs of `BenchmarkRoutes/20000/demand`, a poll that replaces 20 endpoints took 96 to 110 ms of CPU with them and 91 to 106 ms without, and the first write 593 to 713 ms and 485 to 541 ms.
