@@ -19,7 +19,7 @@ worker's store kept that record's order in its derived fields.
 A manager that still cannot load a snapshot uses an [older one](../unreadable-snapshots.md).
 
 **Tests.** `TestMarkerCannotTakeTheCopyIDOfAMove`, `TestMarkerWithACopyIDOfAMoveIsNotReportedAtLevel5`, `TestSnapshotOfLevel5LoadsAfterAMarkerHasTakenTheCopyIDOfAMove` and
-`TestRaiseToLevel6DiscardsACopyThatAMoveHasOverwritten`.
+`TestRaiseToLevel6DiscardsACopyThatAMoveHasOverwritten`. The tester's case was also run on the programs of release 0.5.0, and all four managers then restarted with the fix from their newest snapshots.
 
 **Cost.** In a cluster that was once restored, the raise reads every copy once. A level-5 snapshot that has really diverged is refused after up to 4,096 further trials.
 

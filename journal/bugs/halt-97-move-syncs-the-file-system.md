@@ -25,4 +25,4 @@ file, but its manual promises no durability.
 | One file of 512 MiB | 0.65 to 1.2 s | 0.25 to 0.32 s |
 
 **Tests.** `TestPassLeavesTheDirtyPagesOfOtherProgramsAlone`. `TestTargetHasEachConfirmedPassAfterAPowerLoss` mounts a copy of the target's disk image after each pass, and fails without the `fsync` of the files.
-On ext4 it does not fail without the commit of the journal, because the other syncs of the same pass commit that too. It and `TestPassWithALinkLeavesOtherDirtyPagesAlone` run on ext4 with and without a journal, and on Btrfs.
+Without a journal, it fails without the sync of the block device. On ext4 with one and on Btrfs, it does not fail without the commit, because the other syncs of the same pass cover its changes. It and `TestPassWithALinkLeavesOtherDirtyPagesAlone` run on ext4 with and without a journal, and on Btrfs.
