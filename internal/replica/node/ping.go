@@ -104,6 +104,9 @@ func (n *Node) receivePing(arrivedAt time.Time, peer int, message *peerpb.PeerMe
 	}
 	state.pingSentAtUs, state.pingArrivedAt = ping.SentAtUs, arrivedAt
 	n.policy.RecordPing(arrivedAt, peer, ping.Voting)
+	if len(ping.RejoinNonce) > 0 {
+		n.abandonRejoinIfFaulty(peer)
+	}
 	state.source.recordHeight(arrivedAt, ping.Height, n.getCommittedHeight())
 	n.receiveSnapshotHeights(peer, ping)
 	n.receiveManifestSignature(peer, ping.ManifestSignature)

@@ -99,6 +99,18 @@ func (n *Node) beginRejoin(epoch uint64, reason string) {
 	}
 }
 
+// abandonRejoinIfFaulty follows a ping of a rejoining peer. Two rejoins leave no quorum, so neither could end. If the evidence
+// names this manager and no other, it is the one faulty manager, whose signatures cannot affect safety.
+func (n *Node) abandonRejoinIfFaulty(peer int) {
+	if n.journal.rejoinEpoch != n.trust.Current().Epoch() || !n.isCoreCurrent() {
+		return
+	}
+	if evidence := n.listCurrentEvidence(); len(evidence) == 1 && int(evidence[0].Signer) == n.signer.Index {
+		n.config.Logger.Warn("the replica votes without a rejoin, because it is proven faulty and a peer's rejoin needs its votes", "peer", peer)
+		n.journal.rejoinEpoch, n.journal.mustWrite = 0, true
+	}
+}
+
 // renewNonce draws the nonce of a rejoin. A jump to a snapshot needs a new one, because it may pass the old one.
 func (n *Node) renewNonce() error {
 	_, err := io.ReadFull(n.config.Random, n.recovery.nonce[:])
