@@ -84,6 +84,7 @@ func parseCommandIDs(encoded [][]byte) ([]certificate.Hash, error) {
 }
 
 func (m *Manager) forwardLargeCommands(now time.Time) {
+	m.pool.SetBackingOff(m.replica.IsBackingOff())
 	for peer, commands := range m.pool.ListLargeToForward(now) {
 		if peer == m.replica.GetStatus().Index {
 			continue

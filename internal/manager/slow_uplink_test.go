@@ -39,9 +39,9 @@ func (l bufferedListener) Accept() (net.Conn, error) {
 	return addSendBuffer(l.t, func(context.Context, string) (net.Conn, error) { return l.Listener.Accept() })(l.t.Context(), "")
 }
 
-// deployOnSlowUplinks executes commandCount commands of 64 KiB, one after the other, and returns the first error.
-func deployOnSlowUplinks(t *testing.T, start testcluster.StartFunc, linkBytesPerSecond, commandCount int) (err error) {
-	const specBytes, timeout = 64 << 10, 2 * time.Minute
+// deployOnSlowUplinks executes commandCount commands of specBytes, one after the other, and returns the first error.
+func deployOnSlowUplinks(t *testing.T, start testcluster.StartFunc, linkBytesPerSecond, commandCount, specBytes int) (err error) {
+	const timeout = 2 * time.Minute
 	var uplinks [certificate.ManagerCount]netem.Uplink
 	// The virtual clock stops when the test ends, so the uplinks must have sent their queues by then.
 	t.Cleanup(func() { time.Sleep(24 * time.Hour) })
@@ -71,7 +71,19 @@ func deployOnSlowUplinks(t *testing.T, start testcluster.StartFunc, linkBytesPer
 func TestRepetitionsDoNotSaturateSlowUplinks(t *testing.T) {
 	t.Parallel()
 	runVirtualSubtest(t, "deploy", func(t *testing.T, start testcluster.StartFunc) {
-		require.NoError(t, deployOnSlowUplinks(t, start, 32<<10, 5))
+		require.NoError(t, deployOnSlowUplinks(t, start, 32<<10, 5, 64<<10))
+	})
+}
+
+// Without a backoff, an idle manager sends six times as much as its uplink carries.
+func TestManagersBackOffOnUplinksBelowTheirIdleTraffic(t *testing.T) {
+	t.Parallel()
+	runVirtualSubtest(t, "deploy", func(t *testing.T, start testcluster.StartFunc) {
+		const commandCount, meanLatencyLimit = 20, 3 * time.Second
+		startedAt := time.Now()
+		require.NoError(t, deployOnSlowUplinks(t, start, 12<<10, commandCount, 0))
+		t.Logf("%d commands have taken %v", commandCount, time.Since(startedAt))
+		require.Less(t, time.Since(startedAt), commandCount*meanLatencyLimit)
 	})
 }
 
@@ -81,7 +93,7 @@ func TestBlockThatOutlastsTheViewTimeoutCommits(t *testing.T) {
 	var violation error
 	for attempt := 0; attempt < 3 && violation == nil; attempt++ {
 		runVirtualSubtest(t, "deploy", func(t *testing.T, start testcluster.StartFunc) {
-			if violation = deployOnSlowUplinks(t, start, 8<<10, 100); violation != nil || attempt == 2 {
+			if violation = deployOnSlowUplinks(t, start, 8<<10, 100, 64<<10); violation != nil || attempt == 2 {
 				knownissue.ExpectFailure(t, "HALT-17", violation)
 			}
 		})

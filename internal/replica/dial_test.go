@@ -29,7 +29,7 @@ func TestHedgedDialOutlastsALossAndWaitsForASlowPeer(t *testing.T) {
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			startedAt := time.Now()
-			stream, err := dialHedged(t.Context(), func(ctx context.Context) (transport.Stream, error) {
+			stream, err := dialHedged(t.Context(), dialHedgeInterval, func(ctx context.Context) (transport.Stream, error) {
 				if time.Since(startedAt) < test.lossDuration {
 					return nil, errors.Join(wait.Sleep(ctx, dialTimeout), context.DeadlineExceeded)
 				}

@@ -67,3 +67,6 @@ func (r *Replica) OfferGossip(peer int, gossip []byte) {
 		r.GossipToPeer(peer, gossip)
 	}
 }
+
+// IsBackingOff reports whether the links to two peers have recently had long queues.
+func (r *Replica) IsBackingOff() bool { return r.description.Load().isBackingOff }

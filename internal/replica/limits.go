@@ -40,6 +40,8 @@ const (
 	maxRedialDelay = 500 * time.Millisecond
 	// dialHedgeInterval is the time after which a dial gets a second attempt beside it, and the timeout of that one.
 	dialHedgeInterval = time.Second
+	// backoffHedgeInterval replaces it during a backoff, when the handshakes alone could fill the links.
+	backoffHedgeInterval = 6 * time.Second
 	// mutualDialWindow is how far apart two managers that start together dial each other, if one packet is lost.
 	mutualDialWindow = 2 * time.Second
 	// brokenStreamTimeout exceeds the time after which a stream to an unreachable peer fails.

@@ -106,6 +106,7 @@ func (l *eventLoop) runNode() error {
 			describedAt = now
 			l.replica.description.Store(&description{
 				status: l.node.Describe(), statistics: *l.statistics, trust: l.replica.GetStatus().Trust, congestedPeers: l.node.ListCongestedPeers(),
+				isBackingOff:      l.node.IsBackingOff(),
 				findReplacedIndex: l.replica.hooks.FindReplacedIndex, unreadableSnapshotCount: l.node.CountUnreadableSnapshots(),
 			})
 		}

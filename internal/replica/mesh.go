@@ -100,7 +100,11 @@ func (m *mesh) maintainStream(target *route) {
 		return link.Dial(ctx, config.Network, target.channel, m.status.Keys.Signing, trust, trust.Current().Set().Managers[target.peer])
 	}
 	for delay := minRedialDelay; ; delay = min(2*delay, maxRedialDelay) {
-		stream, err := dialHedged(m.ctx, dial)
+		hedgeInterval := dialHedgeInterval
+		if m.loop.replica.IsBackingOff() {
+			hedgeInterval = backoffHedgeInterval
+		}
+		stream, err := dialHedged(m.ctx, hedgeInterval, dial)
 		if reconfiguration, isReconfiguration := errors.AsType[*link.ReconfigurationError](err); isReconfiguration {
 			m.loop.postCall(func() { m.loop.node.ExtendTrust(reconfiguration.Trust) })
 		} else if err != nil {

@@ -45,6 +45,7 @@ type description struct {
 	// findReplacedIndex is Hooks.FindReplacedIndex.
 	findReplacedIndex func(epoch uint64) (index int, isKnown bool)
 	congestedPeers    consensus.PeerSet
+	isBackingOff      bool
 
 	unreadableSnapshotCount int
 }

@@ -36,7 +36,8 @@ func doubleDuration(duration time.Duration, count uint64) time.Duration {
 // respondedAt, were overdue. No other follower can delay either, so none can make the leader look slow.
 func (p *Policy) measureResponse(now time.Time, block *Block, respondedAt time.Time) {
 	sentAt := getLatest(block.WorkSentAt, p.view.timedFrom)
-	if block.WorkSentAt.IsZero() && !block.isFirst {
+	// During a backoff, the leader postpones its blocks on purpose.
+	if block.WorkSentAt.IsZero() && !block.isFirst || p.IsBackingOff() {
 		return
 	}
 	record := &p.peers[p.view.leader]

@@ -40,6 +40,8 @@ type link struct {
 	totalCount int
 	// minimum is that of samples, and high their maximum apart from outliers.
 	minimum, high time.Duration
+	// echoes holds the last results of RecordEcho, oldest first.
+	echoes [echoCount]time.Duration
 }
 
 func (l *link) addSample(sample time.Duration) {
@@ -186,19 +188,22 @@ func (p *Policy) IsAvailable(now time.Time, peer int) bool {
 	// This manager has read no ping during its own pause.
 	link := &p.network.links[peer]
 	silence := now.Sub(link.lastSeenAt) - p.measurePause(link.lastSeenAt, now)
-	return link.isConnected && link.isVoting && silence < pingTimeout
+	return link.isConnected && link.isVoting && silence < pingTimeout+p.getBackoffAllowance()
 }
 
-// IsCongested reports whether the probes of peer have stopped returning in time. What it has been sent since is then
-// probably still queued, and a repetition would only lengthen that queue.
+// IsCongested reports whether the probes of peer have stopped returning in time, or this manager backs off. What peer has been
+// sent is then probably still queued, and a repetition would only lengthen that queue.
 func (p *Policy) IsCongested(now time.Time, peer int) bool {
 	if p.self == NoPeer {
 		return false
 	}
-	// One probe is outstanding at a time, so deliveredUntil lags by up to two round trips on an idle link. The measured
-	// minimum covers a lasting rise above the certified round trip.
-	roundTrip := max(p.network.roundTrips[p.self][peer], p.network.links[peer].minimum)
-	return p.IsInTransit(peer, now.Add(-pingTimeout-2*roundTrip))
+	// One probe is outstanding at a time, so deliveredUntil lags by up to two round trips on an idle link.
+	return p.IsBackingOff() || p.IsInTransit(peer, now.Add(-pingTimeout-2*p.getIdleRoundTrip(peer)))
+}
+
+// getIdleRoundTrip returns the certified round trip to peer, or the measured minimum after a lasting rise.
+func (p *Policy) getIdleRoundTrip(peer int) time.Duration {
+	return max(p.network.roundTrips[p.self][peer], p.network.links[peer].minimum)
 }
 
 // IsNetworkCongested reports whether the links to two peers are congested, which the faulty manager cannot cause alone.

@@ -20,7 +20,9 @@ const NoPeer = -1
 type Policy struct {
 	self                int
 	maxTimeout, maxTerm time.Duration
-	logger              *slog.Logger
+	// baseMaxTimeout is the value of maxTimeout without a backoff.
+	baseMaxTimeout time.Duration
+	logger         *slog.Logger
 	// names holds the names of the managers for the log.
 	names [certificate.ManagerCount]string
 
@@ -30,6 +32,7 @@ type Policy struct {
 	// successor is the choice of this manager as the leader, until the next term starts, and otherwise NoPeer.
 	successor int
 	tolerance tolerance
+	backoff   backoff
 	// rejoinTermEnds holds when the last terms that rejoins have shortened ended, oldest first.
 	rejoinTermEnds [rejoinTermCount]time.Time
 	// This manager was not scheduled from pausedAt until resumedAt.
@@ -104,7 +107,7 @@ type viewRecord struct {
 // New returns the policy of manager self, which is NoPeer outside the manager set.
 func New(self int, maxTimeout time.Duration) *Policy {
 	p := &Policy{
-		self: self, maxTimeout: maxTimeout, maxTerm: FullTerm, logger: slog.New(slog.DiscardHandler),
+		self: self, maxTimeout: maxTimeout, baseMaxTimeout: maxTimeout, maxTerm: FullTerm, logger: slog.New(slog.DiscardHandler),
 		view: viewRecord{leader: NoPeer, previousLeader: NoPeer}, successor: NoPeer,
 	}
 	p.network.self = self

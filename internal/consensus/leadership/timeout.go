@@ -162,5 +162,5 @@ func (p *Policy) getTermTimeout(progress *Progress) timeout {
 	if !hasOverrun || progress.Head == nil || p.view.startedAt.IsZero() || p.view.leader == p.self {
 		return timeout{}
 	}
-	return timeout{end, end, end.Add(stallTimeout), "it did not end its term", false}
+	return timeout{end, end, end.Add(stallTimeout + 2*p.getBackoffAllowance()), "it did not end its term", false}
 }

@@ -99,8 +99,9 @@ func (p *Policy) updateTolerance(now time.Time) {
 	}
 	// One retransmission costs a round trip.
 	stall := max(stallTimeout, p.network.roundTrips[p.self][p.view.leader]+retransmissionMargin) + toleranceFactor*longest.second
+	p.maxTimeout = max(p.baseMaxTimeout, 2*p.getBackoffAllowance())
 	p.tolerance = tolerance{
-		stall:        min(stall, p.maxTimeout),
+		stall:        min(max(stall, p.getBackoffAllowance()), p.maxTimeout),
 		burst:        overdueLimit + toleranceFactor*sum.second,
 		total:        overdueLimit + max(total, min(missedDelayFactor*total, missedDelayFactor*overdueLimit)),
 		periodNumber: getPeriodNumber(now),

@@ -49,6 +49,13 @@ func (r *recentIDs[Value]) setValue(id certificate.Hash, value Value) {
 // IsLarge reports whether command is announced to the peers, and omitted from blocks in transit.
 func IsLarge(command *api.SignedCommand) bool { return len(command.Command) >= MinLargeCommandBytes }
 
+// SetBackingOff tells the pool whether the links between the managers are so slow that no large command should travel in a block.
+func (p *Pool) SetBackingOff(isBackingOff bool) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.isBackingOff = isBackingOff
+}
+
 // markIfLarge completes an entry that has just joined the backlog of signer.
 func (p *Pool) markIfLarge(inserted *entry, signer *backlog, now time.Time) {
 	if !IsLarge(inserted.command.Signed) {
@@ -57,7 +64,10 @@ func (p *Pool) markIfLarge(inserted *entry, signer *backlog, now time.Time) {
 	signer.largeBytes += len(inserted.command.Signed.Command)
 	excessBytes := max(signer.largeBytes-maxInlineSignerBytes, 0)
 	expectedAt := now.Add(min(time.Duration(excessBytes)*time.Second/uploadBytesPerSecond, maxUploadDelay))
-	inserted.large = &largeCommand{expectedAt: expectedAt, isHeldBack: excessBytes > 0, forwardAt: expectedAt.Add(forwardDelay)}
+	if p.isBackingOff {
+		expectedAt = now.Add(maxUploadDelay)
+	}
+	inserted.large = &largeCommand{expectedAt: expectedAt, isHeldBack: excessBytes > 0 || p.isBackingOff, forwardAt: expectedAt.Add(forwardDelay)}
 	// An honest leader may lack the command, or hold it back, until then.
 	inserted.arrival = expectedAt.Add(maxUploadDelay + 2*forwardingTimeout)
 	p.largeEntries[inserted.command.ID] = inserted

@@ -135,3 +135,16 @@ func TestRestoreCommandsBoundsAFaultyPeer(t *testing.T) {
 		t.Errorf("a command was restored more than %d times for one peer", maxRestoreCount)
 	}
 }
+
+func TestLeaderHoldsBackEveryLargeCommandDuringABackoff(t *testing.T) {
+	pool, chain := newPool(t)
+	pool.SetBackingOff(true)
+	large := signLargeCommand(chain, 1, MinLargeCommandBytes)
+	pool.Add([]*state.Command{large}, nil, time.Now().Add(time.Hour))
+	for peer := range certificate.ManagerCount {
+		if isRunnable := pool.HasRunnable(chain.State, BulkWindowBytes); isRunnable != (peer == certificate.ManagerCount-1) {
+			t.Fatalf("HasRunnable is %v after the announcements of %d peers", isRunnable, peer)
+		}
+		pool.RecordAnnouncements(peer, []certificate.Hash{large.ID}, nil)
+	}
+}

@@ -100,6 +100,7 @@ type Pool struct {
 	largeEntries map[certificate.Hash]*entry
 	announced    [certificate.ManagerCount]recentIDs[bool]
 	timestamps   timestampState
+	isBackingOff bool
 }
 
 // New returns an empty pool, which drops all commands until the first call of Install.

@@ -14,3 +14,6 @@ func (n *Node) ListCongestedPeers() (congested consensus.PeerSet) {
 	}
 	return congested
 }
+
+// IsBackingOff reports whether the links to two peers have recently had long queues.
+func (n *Node) IsBackingOff() bool { return n.policy.IsBackingOff() }

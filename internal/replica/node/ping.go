@@ -27,7 +27,7 @@ func (n *Node) sendPings() {
 		return
 	}
 	n.pingedUnavailable = unavailable
-	n.pingAt = n.now.Add(n.config.Tuning.PingInterval)
+	n.pingAt = n.now.Add(max(n.config.Tuning.PingInterval, n.policy.GetMinPingInterval()))
 	n.scheduleWake(n.pingAt)
 	for peer := range certificate.ManagerCount {
 		n.sendPing(peer)
@@ -104,6 +104,9 @@ func (n *Node) receivePing(arrivedAt time.Time, peer int, message *peerpb.PeerMe
 	}
 	state.pingSentAtUs, state.pingArrivedAt = ping.SentAtUs, arrivedAt
 	n.policy.RecordPing(arrivedAt, peer, ping.Voting)
+	if clockUs := n.getPingClock(arrivedAt); ping.EchoUs > 0 && ping.EchoUs <= clockUs {
+		n.policy.RecordEcho(arrivedAt, peer, time.Duration(clockUs-ping.EchoUs)*time.Microsecond)
+	}
 	if len(ping.RejoinNonce) > 0 {
 		n.abandonRejoinIfFaulty(peer)
 	}
