@@ -84,3 +84,11 @@ func TestEvidenceAgainstAnotherManagerEndsNoRejoin(t *testing.T) {
 	s.runFor(livenessBound)
 	require.Equal(t, node.PhaseRejoining, s.machines[managerA].running.status.Phase)
 }
+
+func TestProvenFaultyManagerWithoutAJournalKeepsRejoining(t *testing.T) {
+	s := newScenarioWithFaultyZ(t, signSkipOfZ)
+	s.cutPower(managerZ)
+	s.machines[managerZ].loseJournal()
+	require.False(t, s.canCommitAfterRestartOfZ())
+	require.Equal(t, node.PhaseRejoining, s.machines[managerZ].running.status.Phase)
+}
