@@ -4,3 +4,5 @@ package transport
 
 // replaceBBR does nothing: only Linux is asked for the congestion control of a connection.
 func (s *socket) replaceBBR() {}
+
+func (s *socket) limitBackoff() {}
