@@ -26,7 +26,3 @@ func (s *stream) watchBackoff(ctx context.Context) {
 		}
 	}
 }
-
-func isBetweenManagers(channel Channel) bool {
-	return channel == ChannelPeer || channel == ChannelSync || channel == channelLane
-}

@@ -31,14 +31,3 @@ func (s *socket) replaceBBR() {
 		}
 	})
 }
-
-// limitBackoff keeps TCP's retransmission timeout from doubling. The second option needs Linux 6.15.
-func (s *socket) limitBackoff() {
-	if s.raw == nil {
-		return
-	}
-	_ = s.raw.Control(func(descriptor uintptr) {
-		_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_THIN_LINEAR_TIMEOUTS, 1)
-		_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_RTO_MAX_MS, 1000)
-	})
-}

@@ -4,5 +4,3 @@ package transport
 
 // replaceBBR does nothing: only Linux is asked for the congestion control of a connection.
 func (s *socket) replaceBBR() {}
-
-func (s *socket) limitBackoff() {}

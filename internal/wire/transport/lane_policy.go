@@ -29,18 +29,13 @@ func (p *lanePolicy) chooseLanes(path pathStatistics, hasLanes bool, now time.Ti
 	p.sentSegments = lossDecay*p.sentSegments + float64(int32(path.sentSegments-p.previous.sentSegments))
 	p.lostSegments = max(lossDecay*p.lostSegments+float64(int32(path.lostSegments-p.previous.lostSegments)), 0)
 	p.previous = path
-	roundTrip := path.roundTrip
-	if p.isLossSevere() {
-		// A lost acknowledgement adds a retransmission timeout to some samples, and a queue adds to all.
-		roundTrip -= 2 * path.roundTripDeviation
-	}
-	isCongested := roundTrip > path.minRoundTrip+congestedQueueDelay
+	isCongested := path.roundTrip > path.minRoundTrip+congestedQueueDelay
 	if !isCongested {
 		p.uncongestedAt = now
 	} else if hasLanes {
 		p.startPause(now)
 	}
-	switch loss := p.getLoss(); {
+	switch loss := p.lostSegments / max(p.sentSegments, minLossSampleSegments); {
 	case path.minRoundTrip < minLaneRoundTrip || loss < closeLanesLoss || loss < openLanesLoss && !hasLanes:
 		return false, 0
 	case isCongested || now.Before(p.pausedUntil):
@@ -50,12 +45,6 @@ func (p *lanePolicy) chooseLanes(path pathStatistics, hasLanes bool, now time.Ti
 	}
 	return true, maxParityShards
 }
-
-func (p *lanePolicy) getLoss() float64 {
-	return p.lostSegments / max(p.sentSegments, minLossSampleSegments)
-}
-
-func (p *lanePolicy) isLossSevere() bool { return p.getLoss() >= severeLoss }
 
 // startPause doubles the pause if the last one has ended recently.
 func (p *lanePolicy) startPause(now time.Time) {
@@ -88,9 +77,6 @@ func (s *stream) maintainLanes(ctx context.Context, isBusy func() bool, dialLane
 		}
 		if lanes != previousLanes {
 			policy.previous, _ = s.wire.readStatistics(lanes)
-		}
-		if lanes != nil {
-			lanes.isPaced.Store(policy.isLossSevere())
 		}
 		s.selectLanes(lanes, parityCount)
 	}

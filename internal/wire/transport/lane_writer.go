@@ -1,12 +1,8 @@
 package transport
 
 import (
-	"cmp"
 	"math"
-	"slices"
 	"sync"
-	"sync/atomic"
-	"time"
 )
 
 // A lost packet stalls a TCP connection for more than a round trip, and shrinks its congestion window. So while a
@@ -19,8 +15,6 @@ type laneWriter struct {
 	mutex    sync.Mutex
 	lanes    []*wire
 	isClosed bool
-	// isPaced is set during severeLoss.
-	isPaced atomic.Bool
 
 	// The remaining fields belong to the stream's writer.
 	parityCount int
@@ -58,17 +52,10 @@ func (w *laneWriter) write(data []byte) error {
 		}
 		// Each shard may pass over its share of the spare lanes, so no lane gets two shards of a group.
 		shards = shards[:header.dataCount+w.parityCount]
-		var targets []*wire
-		if w.isPaced.Load() {
-			targets = waitForIdleLanes(lanes, len(shards))
-		}
 		for index, shard := range shards {
-			if index == len(targets) {
-				targets = append(targets, w.chooseLane(lanes, len(lanes)/len(shards)))
-			}
 			header.index = index
 			w.frame = header.appendFrame(w.frame[:0], shard)
-			if _, err := targets[index].connection.Write(w.frame); err != nil {
+			if _, err := w.chooseLane(lanes, len(lanes)/len(shards)).connection.Write(w.frame); err != nil {
 				return err
 			}
 		}
@@ -90,28 +77,6 @@ func (w *laneWriter) chooseLane(lanes []*wire, candidateCount int) *wire {
 			return lane
 		}
 	}
-}
-
-// waitForIdleLanes returns the count lanes with the fewest outstanding bytes, once enough can transmit or after maxLaneWait.
-//
-// Under severe loss a lane carries a few packets a second. Small writes, whose parity shards are copies, would queue on all
-// lanes for seconds. During the wait they join into larger groups instead, which need less parity for each byte.
-func waitForIdleLanes(lanes []*wire, count int) []*wire {
-	paths := map[*wire]pathStatistics{}
-	for deadline := time.Now().Add(maxLaneWait); ; time.Sleep(lanePollInterval) {
-		idleCount := 0
-		for _, lane := range lanes {
-			if paths[lane], _ = lane.socket.readStatistics(); !paths[lane].isStalled {
-				idleCount++
-			}
-		}
-		if idleCount >= min(count, len(lanes)/2) || !time.Now().Before(deadline) {
-			break
-		}
-	}
-	return slices.SortedFunc(slices.Values(lanes), func(left, right *wire) int {
-		return cmp.Compare(paths[left].outstandingBytes, paths[right].outstandingBytes)
-	})[:count]
 }
 
 // readStatistics returns the sums over all lanes, and their shortest round trips.

@@ -121,10 +121,6 @@ const (
 	openLanesLoss  = 0.0005
 	closeLanesLoss = 0.0001
 	heavyLoss      = 0.025
-	// From severeLoss, a group waits up to maxLaneWait for lanes that can transmit, which are polled at lanePollInterval.
-	severeLoss       = 0.1
-	maxLaneWait      = time.Second
-	lanePollInterval = 10 * time.Millisecond
 	// Below minLaneRoundTrip, TCP repairs a loss quickly enough.
 	minLaneRoundTrip = 2 * time.Millisecond
 	// A round trip of congestedQueueDelay above the minimum is congestion. Lanes close after maxCongestedLaneDuration of it.

@@ -108,9 +108,6 @@ func (n *network) dialWire(ctx context.Context, address string, channel Channel,
 	if channel == ChannelPeer || channel == ChannelTrunk {
 		dialed.replaceBBR()
 	}
-	if isBetweenManagers(channel) {
-		dialed.limitBackoff()
-	}
 	connection := tls.Client(dialed, config)
 	if peerKey, err = runHandshake(ctx, connection); err != nil {
 		_ = raw.Close()
@@ -219,9 +216,6 @@ func (s *server) serveConnection(ctx context.Context, pending *pendingConnection
 		return
 	}
 	channel := getChannel(connection)
-	if isBetweenManagers(channel) {
-		raw.limitBackoff()
-	}
 	if channel == channelLane {
 		s.acceptLane(newWire(connection, nil), peerKey, releaseSlot)
 		return

@@ -18,16 +18,15 @@ func (s *socket) readStatistics() (path pathStatistics, ok bool) {
 			return
 		}
 		path = pathStatistics{
-			roundTrip:          time.Duration(info.Rtt) * time.Microsecond,
-			roundTripDeviation: time.Duration(info.Rttvar) * time.Microsecond,
-			minRoundTrip:       time.Duration(info.Min_rtt) * time.Microsecond,
-			outstandingBytes:   int(info.Bytes_sent-info.Bytes_retrans-info.Bytes_acked) + int(info.Notsent_bytes),
-			unsentBytes:        int(info.Notsent_bytes),
-			acknowledgedBytes:  info.Bytes_acked,
-			sentSegments:       info.Data_segs_out,
-			lostSegments:       info.Total_retrans - info.Dsack_dups,
-			isStalled:          info.Unacked >= info.Snd_cwnd || info.Notsent_bytes+info.Sacked+info.Lost > 0,
-			segmentBytes:       int(info.Snd_mss),
+			roundTrip:         time.Duration(info.Rtt) * time.Microsecond,
+			minRoundTrip:      time.Duration(info.Min_rtt) * time.Microsecond,
+			outstandingBytes:  int(info.Bytes_sent-info.Bytes_retrans-info.Bytes_acked) + int(info.Notsent_bytes),
+			unsentBytes:       int(info.Notsent_bytes),
+			acknowledgedBytes: info.Bytes_acked,
+			sentSegments:      info.Data_segs_out,
+			lostSegments:      info.Total_retrans - info.Dsack_dups,
+			isStalled:         info.Unacked >= info.Snd_cwnd || info.Notsent_bytes+info.Sacked+info.Lost > 0,
+			segmentBytes:      int(info.Snd_mss),
 		}
 		if info.Retransmits > 0 && time.Duration(info.Rto)*time.Microsecond > maxRetransmissionTimeout {
 			path.backedOffCount = 1

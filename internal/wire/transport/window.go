@@ -5,8 +5,6 @@ import "time"
 // pathStatistics is what the kernel knows about a TCP connection.
 type pathStatistics struct {
 	roundTrip, minRoundTrip time.Duration
-	// roundTripDeviation is that of roundTrip. It is 0 for lanes.
-	roundTripDeviation time.Duration
 	// outstandingBytes have been written and not acknowledged. They include unsentBytes.
 	outstandingBytes, unsentBytes int
 	acknowledgedBytes             uint64
