@@ -38,14 +38,41 @@ of their longest outages was 8.8 s before (7 to 19 s) and 10.7 s after (5 to 21 
 Together they shortened the runs at 16 KiB/s from 6.3 to 8.0 minutes to 4.6 to 6.2. No combination passed a run at 8 KiB/s, or all three at 12, so none was kept. At those rates managers
 also count each other as unavailable, since the smallest windows of three streams queue for longer than the timeouts of pings and streams.
 
-**What remains.** An idle manager sends about 600 kbit/s if it can. On links that are slower, or on which a block takes longer than 4 s, commits can still
-pause for over 10 s. Nothing was tried for [30% loss](../catch-up-under-attack-and-loss.md), which has no test, or for one [gap of 3.3 s](../order-pacing.md).
+**A third fix: the backoff.** Counting the bytes showed that small commands alone stopped the cluster at 8 KiB/s, and that the lanes at 30% loss had a standing queue of 30 KB. In both cases the idle traffic exceeded
+the capacity, and the thresholds of 1 s held the queues just where managers count each other as unavailable. A manager now [backs off](../../docs/internals/network.md#backoff). These are seconds for each of 15 to 25
+commands in virtual time, in one run for each entry.
+
+| uplink | command | before | after |
+| --- | --- | --- | --- |
+| 8 KiB/s | small | 14, 71, 47, and then none | 15, 17, and then 1.1 to 3.5 |
+| 8 KiB/s | 64 KiB | 9 and 14 of 15 failed | about 30, and then mostly 3; all failed from the 19th or 20th |
+| 16 KiB/s | 64 KiB | median 17, up to 80 | median 7, up to 24 |
+| 32 KiB/s | 64 KiB | median 5, up to 14 | median 2.6, up to 6.5 |
+
+A first version measured the queues with probes. It reacted later (67 s for the second small command), and probes also wait for a long execution, so an overloaded cluster could have backed off.
+
+For loss, each figure is the longest commit gap in seconds of one run of `quorate-lab run --packets --loss 30`, on 30 s of the small preset. The machine had a load average of 50 to 230. No run converged.
+
+| build | gaps |
+| --- | --- |
+| before | 24 |
+| linear retransmission timeouts; and a cap of 1 s; and a minimum of 50 ms | 14; 70; 24 |
+| lanes that wait until enough can transmit; and linear timeouts; and the cap | 35; 54; 39 |
+| **the backoff** | 4.9, 24, 12 |
+| the backoff and such lanes | 77, 7.6, 19, and 8.5 with probes |
+| the backoff, such lanes, linear timeouts and the cap | 7.3, 12, 14, and 6.5 with probes |
+
+The last row may be the best, but these runs cannot tell it from the backoff alone, and the cap needs Linux 6.15. Commit LANES has that code, and the next one reverts it.
+
+**What remains.** The queue that forms before the backoff begins takes 15 to 30 s to drain at 8 KiB/s. A large block or a catch-up that fills an uplink for over 6 s ends its streams, and their handshakes
+can then keep it full. At 30% loss, the median command takes 15 to 27 s, and commits can still pause for over 10 s. That has no test, and nothing was tried for one [gap of 3.3 s](../order-pacing.md).
 A sudden rise of the round trip by about 500 ms counts as congestion for 32 probes.
 
 **Cost.** A large command that its client has not delivered to the leader takes one more round trip, and a faulty leader can restart its time once. After a
-partition that breaks no stream, repetitions resume up to 1 s later.
+partition that breaks no stream, repetitions resume up to 1 s later. A backoff lasts up to 22 s after the queues have gone. Meanwhile a command can wait up to 2 s for its block,
+and a faulty leader is replaced after 2 to 4 s.
 
-**Tests.** `TestRepetitionsDoNotSaturateSlowUplinks` (32 KiB/s; 0 of 10 runs passed before, and 240 of 240 after), `TestLeaderGetsALargeCommandOnlyIfItReportsItMissing`,
+**Tests.** `TestManagersBackOffOnUplinksBelowTheirIdleTraffic` (20 commands at 12 KiB/s took 83 to 145 s in 3 runs without the backoff, and 27 to 39 s in 24 with it), `backoff_test.go` of the leader policy,
+`TestRepetitionsDoNotSaturateSlowUplinks` (32 KiB/s; 0 of 10 runs passed before, and 240 of 240 after), `TestLeaderGetsALargeCommandOnlyIfItReportsItMissing`,
 `TestQueuedBulkMessageOfAPeerIsNotQueuedAgain` and `TestPanicInAParallelChunkReachesTheCaller`. `TestBlockThatOutlastsTheViewTimeoutCommits` (8 KiB/s) is
 expected to fail. It depends on the order of goroutines, so it reports a fix only after three runs without a failure.
-In 137 runs, one of the first ten commands always failed.

@@ -35,3 +35,5 @@ The effect, unlike the event, could be undone: a worker that returns during the 
 is ready, because the replacement starts as soon as the late block commits, and it cannot undo the failure of a job's replica.
 
 **Test of the remainder.** `TestWorkerThatReturnedDuringAnOutageKeepsItsTasks` is expected to fail.
+
+**With timestamps.** The [timestamps](sec-63-expired-key-after-outage.md) that closed SEC-63 do not help either. They prove that a block's content existed before some time, and these reports were true when they were signed.
