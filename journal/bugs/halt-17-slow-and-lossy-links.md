@@ -62,7 +62,7 @@ For loss, each figure is the longest commit gap in seconds of one run of `quorat
 | the backoff and such lanes | 77, 7.6, 19, and 8.5 with probes |
 | the backoff, such lanes, linear timeouts and the cap | 7.3, 12, 14, and 6.5 with probes |
 
-The last row may be the best, but these runs cannot tell it from the backoff alone, and the cap needs Linux 6.15. Commit LANES has that code, and the next one reverts it.
+The last row may be the best, but these runs cannot tell it from the backoff alone, and the cap needs Linux 6.15. Commit f2e10f1d has that code, and the next one reverts it.
 
 **What remains.** The queue that forms before the backoff begins takes 15 to 30 s to drain at 8 KiB/s. A large block or a catch-up that fills an uplink for over 6 s ends its streams, and their handshakes
 can then keep it full. At 30% loss, the median command takes 15 to 27 s, and commits can still pause for over 10 s. That has no test, and nothing was tried for one [gap of 3.3 s](../order-pacing.md).
