@@ -4,6 +4,7 @@ package bitmap
 
 import (
 	"iter"
+	"math"
 	"math/bits"
 	"slices"
 )
@@ -125,17 +126,40 @@ func (s Set) Union(other Set) Set {
 	return append(union, s...)
 }
 
+// covers reports whether s has each word from index 0 to the last of other, as most sets of workers do. A word's position in s
+// is then its index.
+func (s Set) covers(other Set) bool {
+	if len(other) == 0 {
+		return true
+	}
+	last := other[len(other)-1].Index
+	return int(last) < len(s) && s[last].Index == last
+}
+
+// appendMasked appends to output the words of a, each masked with the word of covering that flippedBits has inverted.
+func appendMasked(output, a, covering Set, flippedBits uint64) Set {
+	length := len(output)
+	output = slices.Grow(output, len(a))[:length+len(a)]
+	for _, word := range a {
+		word.Bits &= covering[word.Index].Bits ^ flippedBits
+		output[length] = word
+		if word.Bits != 0 {
+			length++
+		}
+	}
+	return output[:length]
+}
+
 // AppendIntersection appends to output the words of the members that are in both a and b.
 func AppendIntersection(output, a, b Set) Set {
 	if len(b) < len(a) {
 		a, b = b, a
 	}
+	if b.covers(a) {
+		return appendMasked(output, a, b, 0)
+	}
 	for _, word := range a {
-		// Dense sets have the same words, and need no search.
-		if len(b) > 0 && b[0].Index < word.Index {
-			b = b.SkipTo(word.Index)
-		}
-		if len(b) == 0 {
+		if b = b.SkipTo(word.Index); len(b) == 0 {
 			break
 		}
 		if b[0].Index != word.Index {
@@ -152,6 +176,9 @@ func AppendIntersection(output, a, b Set) Set {
 
 // AppendDifference appends to output the words of the members of a that are not in b.
 func AppendDifference(output, a, b Set) Set {
+	if b.covers(a) {
+		return appendMasked(output, a, b, math.MaxUint64)
+	}
 	for _, word := range a {
 		if b = b.SkipTo(word.Index); len(b) > 0 && b[0].Index == word.Index {
 			word.Bits &^= b[0].Bits

@@ -24,12 +24,7 @@ type currentDeadlineRules struct{}
 func (r currentDeadlineRules) getRolloutAllowanceMs(st *store.Store, s *store.Service) (allowanceMs int64) {
 	if s.Tasks.Stopping-s.Tasks.LostStopping+s.Tasks.Failing > 0 {
 		// A stopping task may be of a revision that no slot has any more.
-		for _, stored := range s.Config.Revisions {
-			allowanceMs = max(allowanceMs, st.GetMaxStopMs(stored.GetSpec().GetTask()))
-		}
-		for _, retained := range s.Config.Retained {
-			allowanceMs = max(allowanceMs, st.GetMaxStopMs(retained.Template.Spec))
-		}
+		allowanceMs = st.GetMaxRevisionStopMs(s.Config)
 	}
 	if s.Tasks.Starting > 0 {
 		allowanceMs += r.getStartAllowanceMs(s.Config.Template.Spec)

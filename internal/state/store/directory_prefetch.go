@@ -39,7 +39,7 @@ func prefetchSearches(searches []directory.Search) {
 func prefetchPublications(services []*Service) {
 	for _, s := range services {
 		prefetch.Slice(s.publication.endpoints)
-		prefetch.Slice(s.publication.entries)
+		prefetch.Object(s.publication.entries)
 		for r := range s.Config.ListSlotRevisions() {
 			prefetch.Object(&r.Template.names)
 		}
@@ -50,14 +50,15 @@ func prefetchPublications(services []*Service) {
 			prefetch.Slice(r.Template.names)
 			prefetch.Slice(r.Template.attachments)
 		}
-		for _, entry := range s.publication.entries {
-			prefetch.Slice(entry.names)
-		}
+		prefetch.Slice(s.publication.getEntries())
 		for write, count := s.publication.pending, 0; write != nil && count < maxPrefetchedWrites; write, count = write.previous, count+1 {
 			searches = append(searches, s.publication.endpoints[0].endpoints.tries[0].BeginSearch(write.key))
 		}
 	}
 	for _, s := range services {
+		for _, entry := range s.publication.getEntries() {
+			prefetch.Slice(entry.names)
+		}
 		for r := range s.Config.ListSlotRevisions() {
 			for _, name := range r.Template.names {
 				prefetch.String(name.Scope)

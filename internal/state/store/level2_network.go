@@ -36,7 +36,7 @@ func (st *Store) MigrateLevel2Directory() {
 
 func (st *Store) republishNames() {
 	for _, index := range st.ServicesByName.All() {
-		if len(st.Services.Get(index).publication.entries) > 0 {
+		if len(st.Services.Get(index).publication.getEntries()) > 0 {
 			s := st.EditService(index)
 			s.publication.config = nil
 			st.PublishService(s)

@@ -24,7 +24,7 @@ type workerLoads struct {
 	// isOwned is false while the slices are shared with another version.
 	isOwned bool
 	// free is large, and is read only once a worker lacks room. So it is brought up to date only then.
-	free table.Array[freeResources]
+	free table.DenseArray[freeResources]
 }
 
 // loadChunkSize is the number of words that a search for a low load can skip at once.
@@ -43,7 +43,11 @@ const (
 )
 
 // freeResources is an immutable copy of Worker.Free for the workers of one word.
-type freeResources struct{ cpuMillis, memoryMiB resourcePlanes }
+type freeResources struct {
+	// maximum has the highest amounts, which in a full fleet rule out most words.
+	maximum              Resources
+	cpuMillis, memoryMiB resourcePlanes
+}
 
 // resourcePlanes holds the amounts of one resource in bit-sliced form.
 type resourcePlanes struct {
@@ -191,6 +195,8 @@ func (st *Store) getFreeResources(wordIndex uint32) *freeResources {
 			free.memoryMiB.setAmount(w.Index%bitmap.WordSize, w.Free.MemoryMiB)
 		}
 	}
+	free.maximum.CPUMillis, _ = free.cpuMillis.getPlanes().SelectExtreme(math.MaxUint64, true)
+	free.maximum.MemoryMiB, _ = free.memoryMiB.getPlanes().SelectExtreme(math.MaxUint64, true)
 	return free
 }
 
@@ -209,6 +215,10 @@ func (st *Store) IndexFreeResources(workers bitmap.Set) {
 func (st *Store) FilterByResources(workers bitmap.Set, demand Resources) {
 	for index, word := range workers {
 		free := st.getFreeResources(word.Index)
+		if free.maximum.CPUMillis < demand.CPUMillis || free.maximum.MemoryMiB < demand.MemoryMiB {
+			workers[index].Bits = 0
+			continue
+		}
 		fitting := free.cpuMillis.getPlanes().SelectAtLeast(word.Bits, demand.CPUMillis)
 		if fitting != 0 {
 			fitting = free.memoryMiB.getPlanes().SelectAtLeast(fitting, demand.MemoryMiB)

@@ -56,6 +56,13 @@ func listPublishedPorts(specs ...*api.ServiceSpec) (ports []publishedPort) {
 	return slices.Compact(ports)
 }
 
+func (s *Service) getReservedPorts() []publishedPort {
+	if s.reservedPorts == nil {
+		return nil
+	}
+	return *s.reservedPorts
+}
+
 // portReservations indexes Service.reservedPorts. It is derived.
 type portReservations struct {
 	// keys holds each port, followed by the index of a service that reserves it.
@@ -69,7 +76,7 @@ func (r *portReservations) fork() portReservations {
 
 // update makes the sorted ports the reservations of s.
 func (r *portReservations) update(s *Service, ports []publishedPort) {
-	if slices.Equal(s.reservedPorts, ports) {
+	if slices.Equal(s.getReservedPorts(), ports) {
 		return
 	}
 	indexDifference := func(included, excluded []publishedPort, delta int) {
@@ -80,9 +87,11 @@ func (r *portReservations) update(s *Service, ports []publishedPort) {
 			}
 		}
 	}
-	indexDifference(s.reservedPorts, ports, -1)
-	indexDifference(ports, s.reservedPorts, 1)
-	s.reservedPorts = ports
+	indexDifference(s.getReservedPorts(), ports, -1)
+	indexDifference(ports, s.getReservedPorts(), 1)
+	if s.reservedPorts = nil; len(ports) > 0 {
+		s.reservedPorts = new(ports)
+	}
 }
 
 // findPortOwner returns a service other than excluded, which may be nil, that reserves port, or nil.
@@ -119,7 +128,7 @@ func (st *Store) CheckPortsAndNames(existing *Service, next *api.ServiceSpec) er
 func (st currentRules) checkPortReservations(existing *Service, next *api.ServiceSpec) error {
 	var current, reserved []publishedPort
 	if existing != nil {
-		current, reserved = listPublishedPorts(existing.Config.Spec), existing.reservedPorts
+		current, reserved = listPublishedPorts(existing.Config.Spec), existing.getReservedPorts()
 	}
 	ingressCount := st.portReservations.ingressCount
 	for _, port := range listPublishedPorts(next) {

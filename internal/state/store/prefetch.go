@@ -324,3 +324,19 @@ func (t *merkleTree) prefetchPaths(height uint32, indexes []uint32) {
 		}
 	}
 }
+
+// prefetchRevisions loads the specs of c, which SetConfig measures.
+func (c *ServiceConfig) prefetchRevisions() {
+	for _, stored := range c.Revisions {
+		prefetch.Object(stored)
+	}
+	for _, stored := range c.Revisions {
+		prefetch.Object(stored.GetSpec())
+	}
+	for _, stored := range c.Revisions {
+		prefetch.Object(stored.GetSpec().GetTask())
+		prefetch.Object(stored.GetSpec().GetUpdate())
+		prefetch.Object(stored.GetSpec().GetRestart())
+		prefetch.Object(stored.GetSpec().GetPlacement())
+	}
+}

@@ -13,10 +13,17 @@ type publication struct {
 	pending   *pendingEndpoint
 	// prepared is nil, except that SealBlock computes the next entries in advance.
 	prepared *[]directoryEntry
-	// entries is what the directory has. It follows from config and, unless hasChanged is set, from endpoints.
-	entries    []directoryEntry
+	// entries is what the directory has, or nil. It follows from config and, unless hasChanged is set, from endpoints.
+	entries    *[]directoryEntry
 	config     *ServiceConfig
 	hasChanged bool
+}
+
+func (p *publication) getEntries() []directoryEntry {
+	if p.entries == nil {
+		return nil
+	}
+	return *p.entries
 }
 
 // directoryEntry holds the names of a service that have the same leaves.
@@ -39,24 +46,27 @@ func (st *Store) PublishService(s *Service) {
 	if p.prepared == nil {
 		p.prepared = new(st.preparePublication(s))
 	}
-	entries := *p.prepared
+	entries, previousEntries := *p.prepared, p.getEntries()
 	if config != p.config {
 		st.getRules().replaceMarkerNames(s.ID, p.config, config)
 	}
-	hasSameLeaves := slices.EqualFunc(entries, p.entries, func(a, b directoryEntry) bool { return a.key == b.key && slices.Equal(a.names, b.names) })
+	hasSameLeaves := slices.EqualFunc(entries, previousEntries, func(a, b directoryEntry) bool { return a.key == b.key && slices.Equal(a.names, b.names) })
 	if !hasSameLeaves {
-		for _, entry := range p.entries {
+		for _, entry := range previousEntries {
 			st.Trees.deleteEndpoints(s.GetDirectoryID(), &entry)
 		}
 	}
 	for index, entry := range entries {
 		if !hasSameLeaves {
 			st.Trees.writeEndpoints(s.GetDirectoryID(), &entry, &endpointGroups{})
-		} else if previous := p.entries[index].endpoints; previous != entry.endpoints {
+		} else if previous := previousEntries[index].endpoints; previous != entry.endpoints {
 			st.Trees.writeEndpoints(s.GetDirectoryID(), &entry, &previous)
 		}
 	}
-	p.entries, p.prepared, p.config, p.hasChanged = entries, nil, config, false
+	p.entries, p.prepared, p.config, p.hasChanged = p.prepared, nil, config, false
+	if len(entries) == 0 {
+		p.entries = nil
+	}
 }
 
 // replaceMarkerNames replaces the marker names of previous by those of next. Either may be nil.

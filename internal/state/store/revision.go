@@ -57,6 +57,9 @@ type ServiceConfig struct {
 	publishedPorts []publishedPort
 	// FallbackConstraints holds the stated constraints of Fallback. SetConfig derives it.
 	FallbackConstraints []spec.Constraint
+	// maxStopMs is the result of GetMaxRevisionStopMs at the feature level maxStopLevel. SetConfig derives both.
+	maxStopMs    int64
+	maxStopLevel uint32
 	// Deployer is that of the current revision. SetConfig derives it.
 	Deployer string
 }
@@ -88,6 +91,24 @@ func (c *ServiceConfig) measureSize() (size int) {
 		size += r.Spec.SizeVT()
 	}
 	return size
+}
+
+// GetMaxRevisionStopMs returns the highest GetMaxStopMs of the stored and the retained revisions of c.
+func (st *Store) GetMaxRevisionStopMs(c *ServiceConfig) int64 {
+	if c.maxStopLevel == st.FeatureLevel {
+		return c.maxStopMs
+	}
+	return st.computeMaxStopMs(c)
+}
+
+func (st *Store) computeMaxStopMs(c *ServiceConfig) (stopMs int64) {
+	for _, stored := range c.Revisions {
+		stopMs = max(stopMs, st.GetMaxStopMs(stored.GetSpec().GetTask()))
+	}
+	for _, retained := range c.Retained {
+		stopMs = max(stopMs, st.GetMaxStopMs(retained.Template.Spec))
+	}
+	return stopMs
 }
 
 // ResolveRevision returns the revision whose tasks a slot with the given revision number starts.
@@ -216,7 +237,9 @@ func RestrictsEqually(a, b *api.ServiceSpec) bool {
 func (st *Store) SetConfig(s *Service, next *ServiceConfig) {
 	st.SetBlocked(s, false)
 	if next != nil {
+		next.prefetchRevisions()
 		st.deriveRunRevision(next)
+		next.maxStopMs, next.maxStopLevel = st.computeMaxStopMs(next), st.FeatureLevel
 		next.footprint, next.FallbackConstraints = measureSpecFootprint(next), s.Config.parseConstraints(next.Fallback.GetSpec())
 		next.Deployer = next.Revisions[len(next.Revisions)-1].GetDeployer()
 		next.publishedPorts = listPublishedPorts(slices.Collect(next.ListActiveSpecs())...)
