@@ -126,6 +126,9 @@ func (sc *Scheduler) NewRemovalSelector(s *store.Service) *Selector {
 	p := sc.resetSelector(s, s.Config.ParsedRevision)
 	p.Removing, p.eligible = true, p.arena.Build(s.TaskCounts.AppendMembers)
 	p.root.members = p.eligible
+	for _, word := range p.eligible {
+		sc.store.WorkerSets.PrefetchTaskCounts(word.Index)
+	}
 	return p
 }
 

@@ -1,46 +1,54 @@
 package store
 
 import (
+	"cmp"
 	"math"
 	"math/bits"
 	"slices"
 
 	"github.com/quorate/quorate/internal/state/bitmap"
+	"github.com/quorate/quorate/internal/state/prefetch"
 	"github.com/quorate/quorate/internal/state/table"
 )
-
-// workerLoads indexes what the scheduler compares, for the 64 workers of each bitmap word. It is derived.
-//
-// A block changes the loads of scattered workers, and every search reads all of them. So they are one flat array, which
-// a version copies as a whole.
-type workerLoads struct {
-	// rows holds a loadRow of rowSize numbers for each word.
-	rows    []uint64
-	rowSize int
-	// levels holds the result of GetLoadLevel for each word, and chunkLevels their minimum for each loadChunkSize words.
-	levels, chunkLevels []uint16
-	// releasingCount is the number of workers in the masks fieldReleasing.
-	releasingCount int
-	// isOwned is false while the slices are shared with another version.
-	isOwned bool
-	// free is large, and is read only once a worker lacks room. So it is brought up to date only then.
-	free table.DenseArray[freeResources]
-}
 
 // loadChunkSize is the number of words that a search for a low load can skip at once.
 const loadChunkSize = 16
 
-// loadRow is the fields below, followed by the planes of the workers' numbers of assigned tasks.
-type loadRow []uint64
+// workerLoads indexes what the scheduler compares, for the 64 workers of each bitmap word. It is derived.
+type workerLoads struct {
+	rows table.DenseArray[loadRow]
+	// levels holds the result of GetLoadLevel for each word, and chunkLevels their minimum for each loadChunkSize words.
+	// A search reads these, and only the rows that they do not rule out.
+	levels, chunkLevels []uint16
+	// releasingCount is the number of workers in the masks loadRow.releasing.
+	releasingCount int
+	// owner marks the rows that this version may write. It is 0 while the slices are shared with another version.
+	owner uint64
+	// free is large, and is read only once a worker lacks room. So it is brought up to date only then.
+	free table.DenseArray[freeResources]
+}
 
-const (
-	fieldSchedulable = iota
-	// fieldReleasing is the mask of the workers on which stopping tasks reserve CPU or memory.
-	fieldReleasing
-	// fieldStale is the mask of the workers whose entries in workerLoads.free are outdated.
-	fieldStale
-	fieldCount
-)
+// loadRow describes the workers of one word.
+type loadRow struct {
+	owner       uint64
+	schedulable uint64
+	// releasing is the mask of the workers on which stopping tasks reserve CPU or memory.
+	releasing uint64
+	// stale is the mask of the workers whose entries in workerLoads.free are outdated.
+	stale uint64
+	// planeCount is at least the number of planes that are not zero.
+	planeCount int
+	// planes holds the numbers of assigned tasks.
+	planes [taskCountBits]uint64
+}
+
+// taskCountBits is enough for MaxWorkerTasks.
+const taskCountBits = 13
+
+// This fails to compile if it is not.
+const _ = uint(1<<taskCountBits - 1 - MaxWorkerTasks)
+
+func (r *loadRow) getPlanes() bitmap.Planes { return r.planes[:r.planeCount] }
 
 // freeResources is an immutable copy of Worker.Free for the workers of one word.
 type freeResources struct {
@@ -65,44 +73,34 @@ func (r *resourcePlanes) setAmount(position, amount uint32) {
 
 func (l *workerLoads) fork() workerLoads {
 	fork := *l
-	fork.isOwned, fork.free = false, l.free.Fork()
+	fork.owner, fork.rows, fork.free = 0, l.rows.Fork(), l.free.Fork()
 	return fork
 }
 
-func (l *workerLoads) getRow(wordIndex uint32) loadRow {
-	return l.rows[int(wordIndex)*l.rowSize:][:l.rowSize]
-}
-
-// editRow returns the writable row of a word, with at least planeCount planes.
-func (l *workerLoads) editRow(wordIndex uint32, planeCount int) loadRow {
-	if rowSize := fieldCount + planeCount; rowSize > l.rowSize {
-		var widened []uint64
-		for row := range slices.Chunk(l.rows, max(l.rowSize, 1)) {
-			widened = append(append(widened, row...), make([]uint64, rowSize-l.rowSize)...)
-		}
-		l.rows, l.rowSize = widened, rowSize
-	} else if !l.isOwned {
-		l.rows = slices.Clone(l.rows)
-	}
-	if !l.isOwned {
-		l.levels, l.chunkLevels, l.isOwned = slices.Clone(l.levels), slices.Clone(l.chunkLevels), true
-	}
-	if missingCount := int(wordIndex+1)*l.rowSize - len(l.rows); missingCount > 0 {
-		l.rows = append(l.rows, make([]uint64, missingCount)...)
+// editRow returns the writable row of the word with wordIndex.
+func (l *workerLoads) editRow(wordIndex uint32) *loadRow {
+	if l.owner == 0 {
+		l.levels, l.chunkLevels, l.owner = slices.Clone(l.levels), slices.Clone(l.chunkLevels), table.NewOwner()
 	}
 	for len(l.levels) <= int(wordIndex) {
 		l.levels = append(l.levels, slices.Repeat([]uint16{math.MaxUint16}, loadChunkSize)...)
 		l.chunkLevels = append(l.chunkLevels, math.MaxUint16)
 	}
-	return l.getRow(wordIndex)
+	row := l.rows.Get(wordIndex)
+	if row == nil || row.owner != l.owner {
+		row = new(*cmp.Or(row, &loadRow{}))
+		row.owner = l.owner
+		l.rows.Set(wordIndex, row)
+	}
+	return row
 }
 
-// updateLevel follows each write to the task counts or the schedulable workers of the word with wordIndex.
-func (l *workerLoads) updateLevel(wordIndex uint32) {
-	row, level := l.getRow(wordIndex), uint16(math.MaxUint16)
-	if row[fieldSchedulable] != 0 {
-		lowest, _ := bitmap.Planes(row[fieldCount:]).SelectExtreme(row[fieldSchedulable], false)
-		level = uint16(min(lowest, math.MaxUint16))
+// updateLevel follows each write to the task counts or the schedulable workers in row, which has wordIndex.
+func (l *workerLoads) updateLevel(wordIndex uint32, row *loadRow) {
+	level := uint16(math.MaxUint16)
+	if row.schedulable != 0 {
+		lowest, _ := row.getPlanes().SelectExtreme(row.schedulable, false)
+		level = uint16(lowest)
 	}
 	if level != l.levels[wordIndex] {
 		l.levels[wordIndex] = level
@@ -112,30 +110,31 @@ func (l *workerLoads) updateLevel(wordIndex uint32) {
 
 // PublishLoad records a worker's task count, and that its free resources have changed.
 func (l *workerLoads) PublishLoad(w *Worker) {
-	row, position := l.editRow(w.Index/bitmap.WordSize, bits.Len32(w.AssignedCount)), w.Index%bitmap.WordSize
-	bitmap.Planes(row[fieldCount:]).Set(position, w.AssignedCount)
-	row[fieldStale] |= 1 << position
-	l.updateLevel(w.Index / bitmap.WordSize)
+	row, position := l.editRow(w.Index/bitmap.WordSize), w.Index%bitmap.WordSize
+	row.planeCount = max(row.planeCount, bits.Len32(w.AssignedCount))
+	row.getPlanes().Set(position, w.AssignedCount)
+	row.stale |= 1 << position
+	l.updateLevel(w.Index/bitmap.WordSize, row)
 }
 
 // toggleSchedulable records that the worker with index has become schedulable, or has ceased to be.
 func (l *workerLoads) toggleSchedulable(index uint32) {
-	row := l.editRow(index/bitmap.WordSize, 0)
-	row[fieldSchedulable] ^= 1 << (index % bitmap.WordSize)
-	l.updateLevel(index / bitmap.WordSize)
+	row := l.editRow(index / bitmap.WordSize)
+	row.schedulable ^= 1 << (index % bitmap.WordSize)
+	l.updateLevel(index/bitmap.WordSize, row)
 }
 
 // setReleasing records whether stopping tasks reserve CPU or memory on the worker with index.
 func (l *workerLoads) setReleasing(index uint32, isReleasing bool) {
 	if l.IsReleasing(index) != isReleasing {
-		l.editRow(index/bitmap.WordSize, 0)[fieldReleasing] ^= 1 << (index % bitmap.WordSize)
+		l.editRow(index / bitmap.WordSize).releasing ^= 1 << (index % bitmap.WordSize)
 		l.releasingCount += 2*CountIf(isReleasing) - 1
 	}
 }
 
 // IsReleasing reports whether stopping tasks reserve CPU or memory on the existing worker with index.
 func (l *workerLoads) IsReleasing(index uint32) bool {
-	return l.getRow(index / bitmap.WordSize)[fieldReleasing]>>(index%bitmap.WordSize)&1 != 0
+	return l.rows.Get(index/bitmap.WordSize).releasing>>(index%bitmap.WordSize)&1 != 0
 }
 
 // HasReleasingWorkers reports whether IsReleasing holds for any worker.
@@ -143,9 +142,9 @@ func (l *workerLoads) HasReleasingWorkers() bool { return l.releasingCount > 0 }
 
 // AppendReleasingWorkers appends to output the words of the workers for which IsReleasing holds.
 func (l *workerLoads) AppendReleasingWorkers(output bitmap.Set) bitmap.Set {
-	for wordIndex := range uint32(len(l.rows) / max(l.rowSize, 1)) {
-		if mask := l.getRow(wordIndex)[fieldReleasing]; mask != 0 {
-			output = append(output, bitmap.Word{Index: wordIndex, Bits: mask})
+	for wordIndex, row := range l.rows.Ascend(0) {
+		if row.releasing != 0 {
+			output = append(output, bitmap.Word{Index: wordIndex, Bits: row.releasing})
 		}
 	}
 	return output
@@ -153,8 +152,11 @@ func (l *workerLoads) AppendReleasingWorkers(output bitmap.Set) bitmap.Set {
 
 // GetTaskCounts returns the numbers of assigned tasks of the workers in the bitmap word with wordIndex.
 func (l *workerLoads) GetTaskCounts(wordIndex uint32) bitmap.Planes {
-	return bitmap.Planes(l.getRow(wordIndex)[fieldCount:])
+	return l.rows.Get(wordIndex).getPlanes()
 }
+
+// PrefetchTaskCounts prepares GetTaskCounts.
+func (l *workerLoads) PrefetchTaskCounts(wordIndex uint32) { prefetch.Object(l.rows.Get(wordIndex)) }
 
 // GetLoadLevel returns the lowest number of assigned tasks of a schedulable worker in the word with wordIndex.
 func (l *workerLoads) GetLoadLevel(wordIndex uint32) uint32 {
@@ -181,7 +183,7 @@ func (l *workerLoads) SeekLoadLevel(wordIndex, limit uint32) uint32 {
 // getFreeResources returns the current free resources of the workers in a word.
 func (st *Store) getFreeResources(wordIndex uint32) *freeResources {
 	loads := &st.WorkerSets.workerLoads
-	indexed, stale := loads.free.Get(wordIndex), bitmap.Word{Index: wordIndex, Bits: loads.getRow(wordIndex)[fieldStale]}
+	indexed, stale := loads.free.Get(wordIndex), bitmap.Word{Index: wordIndex, Bits: loads.rows.Get(wordIndex).stale}
 	if stale.Bits == 0 {
 		return indexed
 	}
@@ -204,9 +206,9 @@ func (st *Store) getFreeResources(wordIndex uint32) *freeResources {
 func (st *Store) IndexFreeResources(workers bitmap.Set) {
 	loads := &st.WorkerSets.workerLoads
 	for _, word := range workers {
-		if loads.getRow(word.Index)[fieldStale] != 0 {
+		if loads.rows.Get(word.Index).stale != 0 {
 			loads.free.Set(word.Index, st.getFreeResources(word.Index))
-			loads.editRow(word.Index, 0)[fieldStale] = 0
+			loads.editRow(word.Index).stale = 0
 		}
 	}
 }

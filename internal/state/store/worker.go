@@ -2,6 +2,7 @@ package store
 
 import (
 	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/internal/state/bitmap"
 	"github.com/quorate/quorate/internal/state/prefetch"
 	"github.com/quorate/quorate/internal/state/rejection"
 	"github.com/quorate/quorate/internal/state/spec"
@@ -131,6 +132,7 @@ func (st *Store) EditWorker(index uint32) *Worker {
 		// The write that follows needs these, and the copy hides their latency.
 		w.Tasks.records.PrefetchAppend()
 		prefetch.Object(w.workerDetails)
+		st.WorkerSets.PrefetchTaskCounts(index / bitmap.WordSize)
 		clone := *w
 		clone.owner = st.owner
 		clone.Tasks.detach()
