@@ -21,12 +21,15 @@ func (c witnessController) copyConditions(conditions []*statepb.WorkerCondition)
 	return copies
 }
 
-func (currentContextRules) copyCondition(condition *statepb.WorkerCondition) *statepb.WorkerCondition {
+func (c currentContextRules) copyCondition(condition *statepb.WorkerCondition) *statepb.WorkerCondition {
 	copied := &statepb.WorkerCondition{
 		WorkerKey: condition.WorkerKey, LacksLease: condition.LacksLease, HasDuplicateAgent: condition.HasDuplicateAgent,
 		CpuMillis: condition.CpuMillis, MemoryMib: condition.MemoryMib, Address: condition.Address, Runtime: condition.Runtime,
 		LacksEngine: condition.LacksEngine, Tunnel: copyTunnel(condition.Tunnel), Problem: spec.NormalizeProblem(condition.Problem),
 		HasStopped: condition.HasStopped, Architecture: condition.Architecture,
+	}
+	if !c.IsBelowLevel6() {
+		copied.UnreadyTaskIds = statepb.LimitUnreadyTasks(condition.UnreadyTaskIds)
 	}
 	if condition.VolumeStore != nil {
 		copied.VolumeStore = spec.NormalizeStoreStatus(condition.VolumeStore)

@@ -46,6 +46,10 @@ func makeNonzeroValue(message protoreflect.Message, field protoreflect.FieldDesc
 		return protoreflect.ValueOfString("x")
 	case protoreflect.BytesKind:
 		return protoreflect.ValueOfBytes([]byte{1})
+	case protoreflect.Fixed64Kind:
+		list := message.NewField(field)
+		list.List().Append(protoreflect.ValueOfUint64(1))
+		return list
 	default:
 		return message.NewField(field)
 	}

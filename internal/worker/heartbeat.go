@@ -7,6 +7,7 @@ import (
 
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/wire/streampb"
+	"github.com/quorate/quorate/internal/wire/statepb"
 	"github.com/quorate/quorate/internal/wire/workerpb"
 )
 
@@ -36,6 +37,7 @@ func (a *Agent) createHeartbeat(s *managerStream, read bool, now time.Time) *wor
 		heartbeat.AppliedTunnel = getAppliedTunnel()
 	}
 	heartbeat.Problem, heartbeat.HasUnreadyRun = a.launcher.traits.GetProblem(), a.hasUnreadyRuns()
+	heartbeat.UnreadyTaskIds = statepb.LimitUnreadyTasks(a.listUnreadyTasks())
 	heartbeat.UnresponsiveManagers = a.guard.GetUnresponsiveManagers(now)
 	return heartbeat
 }

@@ -2,27 +2,33 @@ package worker
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/internal/wire/statepb"
 	"github.com/quorate/quorate/internal/wire/workerpb"
 	"github.com/quorate/quorate/internal/worker/driver"
 )
 
 // The managers count a task as ready from its first passed health check until it fails. After an offline restart, that is true only
-// if the new run has passed the check too. A run that has not done so after the outage therefore fails, and the managers
-// replace the task as they would have without the restart. That cannot be undone, so the agent waits until a replacement is
-// likely: the lease has lasted for unreadyRunTimeout, and orchestration is not paused. Its heartbeats prolong the managers' status
-// wait meanwhile, so that they stop no other task because of this one.
+// if the new run has passed the check too. Heartbeats list the tasks for which it has not, and from feature level 6 the managers count
+// those as unready. A run that stays so after the outage fails, and the managers replace the task as they would have without the
+// restart. That cannot be undone, so the agent waits until a replacement is likely: the lease has lasted for unreadyRunTimeout, and
+// orchestration is not paused. Its heartbeats prolong the managers' status wait meanwhile.
 
 var errUnreadyRun = errors.New("restarted during an outage, and had not passed its health check when the managers returned")
 
+func (t *task) getNewestRun() driver.Status {
+	if t.restart != nil {
+		return t.restart.run
+	}
+	return t.Status
+}
+
 // hasUnreadyRun reports whether the managers may count t as ready although its current run has never been healthy.
 func (t *task) hasUnreadyRun() bool {
-	run := t.Status
-	if t.restart != nil {
-		run = t.restart.run
-	}
+	run := t.getNewestRun()
 	return t.WasHealthy && run.Started && !run.Healthy && !run.Failing && !run.Exited && !t.restart.isLaunching() && !t.isOmitted && !t.isStopping
 }
 
@@ -33,6 +39,18 @@ func (a *Agent) hasUnreadyRuns() bool {
 		}
 	}
 	return false
+}
+
+// listUnreadyTasks returns, in order, the IDs of the assigned tasks that have been healthy in an earlier run, and are not in the newest.
+// The managers may apply a condition before a status update, so a task that has failed stays listed until the assignment omits it.
+func (a *Agent) listUnreadyTasks() (ids []uint64) {
+	for id, t := range a.tasks {
+		if run := t.getNewestRun(); t.WasHealthy && !t.isOmitted && (!run.Healthy || run.Failing || run.Exited || t.restart.isLaunching() || t.isStoppedAsUnready) {
+			ids = append(ids, id)
+		}
+	}
+	slices.Sort(ids)
+	return ids
 }
 
 // isOrchestrationPaused reports whether two connected managers, and so an honest one, say so.
@@ -55,12 +73,18 @@ func (a *Agent) stopUnreadyRuns(assignment *workerpb.Assignment) bool {
 	if a.unreadyRunDeadline.IsZero() {
 		a.unreadyRunDeadline = time.Now().Add(unreadyRunTimeout)
 	}
-	// A lease outlasts the quorum, so the time alone does not show that the managers are still there.
-	if !a.guard.IsConfirmedSince(a.unreadyRunDeadline) || a.isOrchestrationPaused() {
+	if a.isOrchestrationPaused() {
 		return true
 	}
-	for id, t := range a.tasks {
-		if !t.hasUnreadyRun() {
+	ids := a.listUnreadyTasks()
+	// A lease outlasts the quorum, so the time alone does not show that the managers are still there.
+	if !a.guard.IsConfirmedSince(a.unreadyRunDeadline) {
+		// The managers count the tasks for which a heartbeat has no room as ready, so those cannot wait.
+		ids = ids[len(statepb.LimitUnreadyTasks(ids)):]
+	}
+	for _, id := range ids {
+		t := a.tasks[id]
+		if t == nil || !t.hasUnreadyRun() {
 			continue
 		}
 		// The driver can report the exit before Stop returns.

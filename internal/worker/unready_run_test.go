@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/quorate/quorate/internal/wire/statepb"
 	"github.com/quorate/quorate/internal/wire/workerpb"
 	"github.com/quorate/quorate/internal/worker/driver"
 )
@@ -158,4 +159,48 @@ func TestDataPathRetainsAnExitedTaskOnlyWhileItCanRestart(t *testing.T) {
 			require.False(t, dataPath.isFirstTaskRetained)
 		})
 	}
+}
+
+func TestHeartbeatsListARestartedTaskUntilItIsHealthy(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, c *fakeCluster) {
+		c.restartAsUnreadyRun()
+		lastHeartbeat := c.getLastHeartbeat(0)
+		c.setReachable(true, allManagers...)
+		for c.getLastHeartbeat(0) == lastHeartbeat {
+			advanceClock(100 * time.Millisecond)
+		}
+		require.Equal(t, []uint64{1}, c.getLastHeartbeat(0).UnreadyTaskIds)
+		c.agent.receiveStatus(driver.Status{TaskID: 1, Started: true, Healthy: true})
+		advanceClock(3 * time.Second)
+		require.Empty(t, c.getLastHeartbeat(0).UnreadyTaskIds)
+	})
+}
+
+func TestUnreadyRunThatNoHeartbeatListsFailsAtOnce(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, c *fakeCluster) {
+		const taskCount = statepb.MaxUnreadyTasks + 1
+		var tasks []testTask
+		for index := range uint32(taskCount) {
+			tasks = append(tasks, testTask{uint64(index + 1), index + 1, testSpec, restartAlways})
+		}
+		c.commitTasks(tasks, allManagers...)
+		c.startAgent()
+		advanceClock(time.Second)
+		c.agent.mutex.Lock()
+		c.agent.config.Driver = slowRestartDriver{c.driver}
+		c.agent.mutex.Unlock()
+		c.setReachable(false, allManagers...)
+		for id := range uint64(taskCount) {
+			c.driver.ExitTask(id+1, 1, "crashed")
+		}
+		advanceClock(time.Minute)
+		c.setReachable(true, allManagers...)
+		for !c.hasLease() {
+			advanceClock(100 * time.Millisecond)
+		}
+		advanceClock(time.Second)
+		require.Len(t, c.getLastHeartbeat(0).UnreadyTaskIds, statepb.MaxUnreadyTasks)
+		require.False(t, c.getStatusUpdate(0, taskCount-1).GetFailing())
+		require.Equal(t, errUnreadyRun.Error(), c.getStatusUpdate(0, taskCount).GetMessage())
+	})
 }

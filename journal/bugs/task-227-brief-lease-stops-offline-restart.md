@@ -12,6 +12,6 @@ Waiting for the whole start period would bring TASK-213 back. A status that take
 
 **Tests.** `TestUnreadyRunOutlastsBriefLeases`, `TestUnreadyRunContinuesWhileTwoManagersReportAPause` and `TestStatusIsIncompleteWhileAWorkerHasAnUnreadyRun`.
 
-**Cost.** The managers list such a task as ready for about 10 s longer, and throughout a pause, although the probes keep the traffic of service networks away from it. Rollouts, scale-downs and jobs wait for those 10 s. There is no status wait below level 6, or if only the worker was cut off, so they can then rely on the task for that time. A quorum that lasts longer than 10 s, but ends before the replacement is healthy, still leaves the task down.
+**Cost.** Until the second fix of [TASK-213](task-213-offline-restart-counts-as-ready.md), and still below level 6: the managers list such a task as ready for about 10 s longer, and throughout a pause, although the probes keep the traffic of service networks away from it. Rollouts, scale-downs and jobs wait for those 10 s. There is no status wait below level 6, or if only the worker was cut off, so they can then rely on the task for that time. A quorum that lasts longer than 10 s, but ends before the replacement is healthy, still leaves the task down.
 
 Heartbeats gain `has_unready_run`, and their replies `is_orchestration_paused`. Release 0.5.0 ignores both.

@@ -112,6 +112,8 @@ func (w *Witness) RecordHeartbeat(key certificate.PublicKey, instanceID uint64, 
 	w.recordHeartbeatGap(o, now)
 	o.lastSeenAt, o.suspendedUntil, o.unresponsiveManagers = now, time.Time{}, heartbeat.GetUnresponsiveManagers()
 	o.hasUnreadyRun = heartbeat.GetHasUnreadyRun()
+	// The caller may reuse heartbeat.
+	o.condition.UnreadyTaskIds = append(o.condition.UnreadyTaskIds[:0], statepb.LimitUnreadyTasks(heartbeat.GetUnreadyTaskIds())...)
 	o.condition.LacksEngine, o.problem = heartbeat.GetLacksEngine(), spec.NormalizeProblem(heartbeat.GetProblem())
 	kind := heartbeat.GetAppliedTunnel()
 	if o.tunnel != nil && kind != o.tunnel.AppliedKind && (kind == api.TunnelKind_TUNNEL_KIND_WIREGUARD || kind == api.TunnelKind_TUNNEL_KIND_VXLAN) {
@@ -134,6 +136,9 @@ func (o *observation) findNewCondition(committed *state.State, index uint32, lac
 	if !committed.IsBelowLevel5() {
 		o.condition.VolumeStore = o.store
 	}
+	if committed.IsBelowLevel6() {
+		o.condition.UnreadyTaskIds = nil
+	}
 	isNeeded := workers.NeedsCondition(index, &o.condition)
 	if o.isConditionReported && !isNeeded {
 		o.conditionAppliedAt = now
@@ -141,5 +146,10 @@ func (o *observation) findNewCondition(committed *state.State, index uint32, lac
 	if o.isConditionReported = isNeeded && now.Sub(o.conditionAppliedAt) >= minConditionInterval; !o.isConditionReported {
 		return nil
 	}
-	return o.condition.CloneVT()
+	condition := o.condition.CloneVT()
+	if len(condition.UnreadyTaskIds) > 0 && condition.SizeVT() > statepb.MaxConditionBytes {
+		// The state keeps the values that a condition omits, and a later one states them.
+		condition.Address, condition.VolumeStore = "", nil
+	}
+	return condition
 }

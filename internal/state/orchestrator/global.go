@@ -38,7 +38,9 @@ func admitsWorker(s *store.Service, w *store.Worker) bool {
 func (c *replicaController) needsSlotChange(s *store.Service, w *store.Worker) bool {
 	admitted, sl := admitsWorker(s, w), s.GetSlot(w.Index+1)
 	if sl == nil {
-		return admitted && w.IsSchedulable() && !s.IsBetweenRuns()
+		// A worker is reconciled before the turn that fails a late run.
+		isLate := s.Job.GetStartDeadlineAtMs() != 0 && s.Job.GetStartDeadlineAtMs() < c.store.TimeMs
+		return admitted && w.IsSchedulable() && !s.IsBetweenRuns() && !isLate
 	}
 	switch {
 	case sl.Phase == store.PhaseFinished && sl.PredecessorID == 0:

@@ -188,10 +188,10 @@ func (c *rolloutController) endHold(s *store.Service, t *store.Task) {
 		c.store.WriteSlot(s, t.Slot, vacant)
 	case predecessor == nil:
 		c.releaseTask(t)
-	case isMove && (c.tasks.canReinstate(vacant) && (sharesWorker || !current.Moving || s.Scan.Cause == nil) ||
-		predecessor.IsServing() && !c.tasks.mayStopForMove(s, predecessor, store.StopForDrain)):
+	case isMove && c.tasks.canReinstate(vacant) && (sharesWorker || !current.Moving || s.Scan.Cause == nil), c.mustKeepPredecessor(s, current, isMove):
 		// The reason for the move has ended during the pull, or the predecessor may no longer stop.
 		c.tasks.stopTask(t.ID, cause, reasonCanceled)
+		c.returnToBatch(s, current)
 		next := c.tasks.reinstate(vacant)
 		if !c.tasks.canReinstate(vacant) {
 			next.Phase, next.Cause = store.PhaseDisplaced, cause
@@ -203,7 +203,7 @@ func (c *rolloutController) endHold(s *store.Service, t *store.Task) {
 	case !isMove && predecessor.IsServing() && c.tasks.canReinstate(vacant) && !c.canStopPredecessor(s, current):
 		// The service has changed during the pull. The rollout takes the slot again when it may.
 		c.tasks.stopTask(t.ID, cause, reasonCanceled)
-		s.Rollout.BatchRemaining += uint32(store.CountIf(s.Rollout.WaitsFor(current) && s.Rollout.BatchRemaining < spec.GetBatchSize(s.GetRolloutPolicy())))
+		c.returnToBatch(s, current)
 		c.store.WriteSlot(s, t.Slot, c.tasks.reinstate(vacant))
 		c.revisions.rules.revisitSlot(s, t.Slot, cause)
 	case sharesWorker:
@@ -217,6 +217,21 @@ func (c *rolloutController) endHold(s *store.Service, t *store.Task) {
 		// The predecessor has to leave its worker, so it runs until t is ready, as in any move.
 		c.releaseTask(t)
 	}
+}
+
+// returnToBatch lets the batch take another slot in place of sl, if sl belongs to it.
+func (c *rolloutController) returnToBatch(s *store.Service, sl *store.Slot) {
+	s.Rollout.BatchRemaining += uint32(store.CountIf(s.Rollout.WaitsFor(sl) && s.Rollout.BatchRemaining < spec.GetBatchSize(s.GetRolloutPolicy())))
+}
+
+// mustKeepPredecessor reports whether the predecessor of sl, whose task is prepared, may not stop for a move. If it has to leave its
+// worker during an update, the parallelism of that may still permit the stop.
+func (c *rolloutController) mustKeepPredecessor(s *store.Service, sl *store.Slot, isMove bool) bool {
+	predecessor := c.store.FindTask(sl.PredecessorID)
+	if !predecessor.IsServing() || c.tasks.mayStopForMove(s, predecessor, store.StopForDrain) {
+		return false
+	}
+	return isMove || !c.store.IsBelowLevel6() && !c.tasks.canReinstate(sl.Vacate(nil)) && (c.store.IsAwaitingStatus() || !c.canStopReadyTask(s, 1))
 }
 
 // stopRemotePredecessor stops the predecessor of the held task t, which is on another worker. The worker of t cannot wait for

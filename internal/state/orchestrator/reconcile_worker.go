@@ -1,6 +1,8 @@
 package orchestrator
 
 import (
+	"slices"
+
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/internal/state/scheduler"
 	"github.com/quorate/quorate/internal/state/store"
@@ -61,6 +63,7 @@ func (c *workerController) reconcileWorker(w *store.Worker, cause *api.Cause) {
 	c.replicas.volumes.reconcileWorker(w)
 	c.replicas.reconcileGlobalSlots(w, cause)
 	for _, t := range w.Tasks.Collect() {
+		c.updateUnreadyRunFlag(w, t)
 		t = c.rules.updateLostFlag(w, t)
 		switch s := c.store.FindService(t.Template.ServiceID); {
 		case t.IsStopping():
@@ -96,6 +99,21 @@ func (c *workerController) reconcileWorker(w *store.Worker, cause *api.Cause) {
 	}
 	c.store.SetWorkerStatus(w, next)
 	c.store.MarkFreed(w)
+}
+
+// updateUnreadyRunFlag makes t unready while w states that. It precedes updateLostFlag, which completes the slot of a ready task.
+func (c *workerController) updateUnreadyRunFlag(w *store.Worker, t *store.Task) {
+	if slices.Contains(w.UnreadyTasks.GetIds(), t.ID) == t.HasUnreadyRun {
+		return
+	}
+	if t = c.store.FindTask(t.ID); !t.IsStopping() && !t.IsStandby() {
+		next := *t
+		if next.HasUnreadyRun, next.UpdatedAtMs = !t.HasUnreadyRun, c.store.TimeMs; next.IsReady() {
+			next.RunningClockMs = c.store.ClockMs
+		}
+		c.store.WriteTask(t, &next)
+		c.store.Queues.Enqueue(c.store.EditServiceOf(t))
+	}
 }
 
 // updateLostFlag makes a task lost while its worker is down, and returns its current record.

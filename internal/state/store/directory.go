@@ -88,9 +88,9 @@ func (st *Store) publishEndpoint(s *Service, subject, next *Task) {
 			taskSpec.GetContainer().GetHostname(), subject.Template.ServiceName, workerName, subject.ID, subject.GetPublicSlot())
 	}
 	var value []byte
-	if next != nil && (next.IsReady() || (hasOwnName && !next.Held)) {
+	if next != nil && (next.isListedAsReady() || (hasOwnName && !next.Held)) {
 		endpoint.Address, endpoint.IngressPorts, endpoint.Route = next.Address, ports, st.encodeEndpointRoute(next)
-		endpoint.IsFallback, endpoint.IsUnready = !next.IsServing(), !next.IsReady()
+		endpoint.IsFallback, endpoint.IsUnready = !next.isListedAsReady() || next.IsStopping() || next.Lost, !next.isListedAsReady()
 		endpoint.IsLeaving = hasOwnName && (next.IsStopping() || next.Lost || next.Failing)
 		value = api.AppendEncoded([]byte{}, &endpoint)
 	}

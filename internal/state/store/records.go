@@ -60,7 +60,7 @@ func FillWorkerRecord(record *statepb.WorkerRecord, w *Worker) {
 		ChangeCounter: w.ChangeCounter, ReviewCause: w.ReconcileCause, Relabeled: w.Relabeled, EvictionClockMs: w.EvictionClockMs,
 		LacksLease: w.LacksLease, LacksEngine: w.LacksEngine, HasDuplicateAgent: w.HasDuplicateAgent, AddressCursor: w.AddressCursor,
 		Tunnel: w.Tunnel, Problem: w.Problem, Exclusions: w.Exclusions, ReturnClockMs: w.ReturnClockMs,
-		DownAtMs: w.DownAtMs, VolumeStore: w.StoreStatus, HasIndexMac: w.HasIndexMAC, InventoryUsage: w.InventoryUsage,
+		DownAtMs: w.DownAtMs, VolumeStore: w.StoreStatus, HasIndexMac: w.HasIndexMAC, InventoryUsage: w.InventoryUsage, UnreadyTasks: w.UnreadyTasks,
 	}
 }
 
@@ -72,7 +72,7 @@ func ParseWorkerRecord(record *statepb.WorkerRecord) WorkerStatus {
 		LacksLease: record.GetLacksLease(), LacksEngine: record.GetLacksEngine(), HasDuplicateAgent: record.GetHasDuplicateAgent(),
 		Tunnel: record.GetTunnel(), Problem: record.GetProblem(), Exclusions: record.GetExclusions(), ReturnClockMs: record.GetReturnClockMs(),
 		DownAtMs: record.GetDownAtMs(), StoreStatus: record.GetVolumeStore(), HasIndexMAC: record.GetHasIndexMac(),
-		InventoryUsage: record.GetInventoryUsage(),
+		InventoryUsage: record.GetInventoryUsage(), UnreadyTasks: record.GetUnreadyTasks(),
 	}
 }
 
@@ -80,7 +80,7 @@ func ParseWorkerRecord(record *statepb.WorkerRecord) WorkerStatus {
 func FillTaskRecord(record *statepb.TaskRecord, t *Task) {
 	*record = statepb.TaskRecord{
 		Id: t.ID, ServiceId: t.Template.ServiceID, SpecHash: t.Template.Hash[:], Slot: t.Slot, Revision: t.Revision,
-		Failing: t.Failing, RunsToCompletion: t.RunsToCompletion, GpuMask: t.GPUMask,
+		Failing: t.Failing, HasUnreadyRun: t.HasUnreadyRun, RunsToCompletion: t.RunsToCompletion, GpuMask: t.GPUMask,
 		OfflineRestart: t.OfflineRestart,
 		Rollout:        t.Rollout, Started: t.Started, Healthy: t.Healthy, Lost: t.Lost, RemovedAtChangeCounter: t.RemovedAt,
 		UpdatedAtMs: t.UpdatedAtMs, RunningClockMs: t.RunningClockMs, Cause: t.Cause, Address: t.Address, Held: t.Held,
@@ -94,7 +94,7 @@ func FillTaskRecord(record *statepb.TaskRecord, t *Task) {
 func ParseTaskRecord(record *statepb.TaskRecord) Task {
 	return Task{
 		ID: record.GetId(), Slot: record.GetSlot(), Revision: record.GetRevision(), Rollout: record.GetRollout(),
-		Failing: record.GetFailing(), RunsToCompletion: record.GetRunsToCompletion(), GPUMask: record.GetGpuMask(),
+		Failing: record.GetFailing(), HasUnreadyRun: record.GetHasUnreadyRun(), RunsToCompletion: record.GetRunsToCompletion(), GPUMask: record.GetGpuMask(),
 		OfflineRestart: record.GetOfflineRestart(),
 		Started:        record.GetStarted(), Healthy: record.GetHealthy(), Lost: record.GetLost(), RemovedAt: record.GetRemovedAtChangeCounter(),
 		UpdatedAtMs: record.GetUpdatedAtMs(), RunningClockMs: record.GetRunningClockMs(), Cause: record.GetCause(), Address: record.GetAddress(),

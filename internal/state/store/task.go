@@ -39,6 +39,9 @@ type Task struct {
 	Started, Healthy bool
 	// Failing is set once the task has failed its health check. It stays assigned until its worker reports the exit.
 	Failing bool
+	// HasUnreadyRun is set while the task's worker states that an offline restart has not become healthy, from the reconciliation
+	// that follows each change.
+	HasUnreadyRun bool
 	// Lost is set while the task's worker is down, from the reconciliation that follows each change. A stopping task is also
 	// Lost while its worker lacks a lease, without which it stops nothing.
 	Lost bool
@@ -60,8 +63,12 @@ func (t *Task) BelongsTo(serviceID uint64) bool { return t.serviceIndex == GetSe
 // IsStopping reports whether t has left its worker's assignment.
 func (t *Task) IsStopping() bool { return t.RemovedAt != 0 }
 
-// IsReady reports whether the task has become ready, and has not failed its health check since.
-func (t *Task) IsReady() bool { return t.HasBeenReady() && !t.Failing }
+// IsReady reports whether the task has become ready, has not failed its health check since, and has no unready run.
+func (t *Task) IsReady() bool { return t.isListedAsReady() && !t.HasUnreadyRun }
+
+// isListedAsReady is IsReady for the directory. A task with an unready run stays in that, because it could not return during an outage.
+// The probes of the other workers keep connections away from it.
+func (t *Task) isListedAsReady() bool { return t.HasBeenReady() && !t.Failing }
 
 // HasBeenReady reports whether the task has started and, if it has a health check, passed it. Only the worker knows
 // whether a container's image has one.

@@ -63,6 +63,8 @@ type WorkerStatus struct {
 	ReconcileCause *api.Cause
 	// Exclusions is statepb.WorkerRecord.Exclusions. It is immutable, and may be nil.
 	Exclusions *statepb.ExclusionList
+	// UnreadyTasks is statepb.WorkerRecord.UnreadyTasks. It is immutable, and may be nil.
+	UnreadyTasks *statepb.TaskIDList
 	// DrainCause is set while a reconciled worker is draining.
 	DrainCause   *api.Cause
 	Availability api.Availability

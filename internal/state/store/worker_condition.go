@@ -2,6 +2,7 @@ package store
 
 import (
 	"cmp"
+	"slices"
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/internal/state/spec"
@@ -27,6 +28,11 @@ func (st *Store) ApplyCondition(worker *Worker, condition *statepb.WorkerConditi
 	}
 	w.LacksLease, w.LacksEngine, w.HasDuplicateAgent = condition.GetLacksLease(), condition.GetLacksEngine(), condition.GetHasDuplicateAgent()
 	w.StoreStatus = st.getRules().resolveStoreStatus(worker, condition.GetVolumeStore())
+	if ids := condition.GetUnreadyTaskIds(); len(ids) == 0 {
+		w.UnreadyTasks = nil
+	} else if !slices.Equal(ids, w.UnreadyTasks.GetIds()) {
+		w.UnreadyTasks = &statepb.TaskIDList{Ids: slices.Clone(ids)}
+	}
 	current := w.Spec
 	cpuMillis, memoryMiB := cmp.Or(condition.GetCpuMillis(), current.GetCpuMillis()), cmp.Or(condition.GetMemoryMib(), current.GetMemoryMib())
 	address, runtime := cmp.Or(condition.GetAddress(), current.GetAddress()), current.GetRuntime()

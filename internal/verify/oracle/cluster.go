@@ -88,11 +88,11 @@ func (c *cluster) startClock() {
 	}
 }
 
-// restoreBackup replaces the cluster with a new one that starts from snapshot.
-func (c *cluster) restoreBackup(snapshot []byte) {
+// restoreBackup replaces the cluster with a new one at level that starts from snapshot.
+func (c *cluster) restoreBackup(snapshot []byte, level uint32) {
 	c.restoreCount++
 	digest := sha256.Sum256(snapshot)
-	restored, err := state.Restore(buildTrust(state.FeatureLevel, c.restoreCount, digest[:]), bytes.NewReader(snapshot))
+	restored, err := state.Restore(buildTrust(level, c.restoreCount, digest[:]), bytes.NewReader(snapshot))
 	if err != nil {
 		reportViolation(SnapshotDiverged, "the backup cannot be restored: %v", err)
 	}
@@ -138,25 +138,31 @@ func (c *cluster) executeReports(observations *statepb.Report, signers []int) {
 	c.executeBlock(block)
 }
 
-// executeCommand runs operations as one command of the administrator. Execute verifies no signature, so the command has none.
-func (c *cluster) executeCommand(operations []*api.Operation) *api.Result {
+// sendCommand runs operations as one command of signer. Execute verifies no signature, so the command has none.
+func (c *cluster) sendCommand(signer certificate.PublicKey, operations []*api.Operation) *api.Result {
 	c.sessionCount++
 	clusterID := c.state.ClusterID()
 	command := requireValue(state.DecodeCommand(clusterID, &api.SignedCommand{Command: api.Encode(&api.Command{
-		ClusterId: clusterID[:], SignerKey: administratorKey[:], SessionId: fmt.Appendf(nil, "%016d", c.sessionCount),
+		ClusterId: clusterID[:], SignerKey: signer[:], SessionId: fmt.Appendf(nil, "%016d", c.sessionCount),
 		SessionExpiresAtMs: c.clockMs + sessionLifetimeMs, Sequence: 1, Operations: operations,
 	})}))
-	// The control is observed first, because a command that modifies a shared row would modify it too.
-	control, _ := c.state.Execute(state.Block{Height: c.state.Height() + 1})
-	expectedDigest := hashObservations(control)
 	results := c.executeBlock(state.Block{Commands: []*state.Command{command}})
 	if len(results) != 1 {
 		reportViolation(BrokenContract, "the command has %d results, expected 1", len(results))
 	}
-	if !isApplied(results[0]) && hashObservations(c.state) != expectedDigest {
-		reportViolation(RejectionChangedState, "%s: %s", results[0].Message, describeDifference(control, c.state))
-	}
 	return results[0]
+}
+
+// executeCommand is sendCommand for the administrator, and requires that a rejected command has no effect.
+func (c *cluster) executeCommand(operations []*api.Operation) *api.Result {
+	// The control is observed first, because a command that modifies a shared row would modify it too.
+	control, _ := c.state.Execute(state.Block{Height: c.state.Height() + 1})
+	expectedDigest := hashObservations(control)
+	result := c.sendCommand(administratorKey, operations)
+	if !isApplied(result) && hashObservations(c.state) != expectedDigest {
+		reportViolation(RejectionChangedState, "%s: %s", result.Message, describeDifference(control, c.state))
+	}
+	return result
 }
 
 func isApplied(result *api.Result) bool {

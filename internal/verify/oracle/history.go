@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
-	"runtime/debug"
 	"slices"
 )
 
@@ -28,6 +27,10 @@ const (
 	WithMoves
 	// WithMovesAtLevel5 judges level 5 in the same way.
 	WithMovesAtLevel5
+	// WithWorkloads runs services without volumes at level 6, and judges their jobs, stops, canaries and quotas.
+	WithWorkloads
+	// WithWorkloadsAtLevel5 judges level 5 in the same way.
+	WithWorkloadsAtLevel5
 )
 
 // profile holds the choices that apply to a whole history. A narrow profile makes its few objects interact often.
@@ -51,7 +54,9 @@ type step struct {
 // History is a profile and a list of steps.
 type History struct {
 	profile profile
-	steps   []step
+	// workload replaces profile in a workload history.
+	workload *workloadProfile
+	steps    []step
 }
 
 const focusInterval = 4
@@ -122,6 +127,9 @@ var (
 // GenerateHistory returns the history of seed.
 func GenerateHistory(seed uint64, mode Mode) History {
 	random := rand.New(rand.NewPCG(seed, uint64(mode)))
+	if level := map[Mode]uint32{WithWorkloads: 6, WithWorkloadsAtLevel5: 5}[mode]; level != 0 {
+		return generateWorkloadHistory(random, level)
+	}
 	h := History{profile: generateProfile(random, mode)}
 	var names []string
 	for _, index := range random.Perm(len(serviceStepNames))[:2+random.IntN(12)] {
@@ -197,14 +205,24 @@ func generateProfile(random *rand.Rand, mode Mode) profile {
 
 // Run executes h, adds what it did to statistics, and returns its first violation or nil.
 func (h History) Run(statistics *Statistics) *Violation {
-	return runGuarded(h.profile, statistics, nil, h.runSteps)
+	return h.execute(statistics, nil)
+}
+
+// execute is Run, and writes the transcript unless that is nil.
+func (h History) execute(statistics *Statistics, transcript *bytes.Buffer) *Violation {
+	if h.workload != nil {
+		return h.runWorkload(statistics, transcript)
+	}
+	if transcript != nil {
+		fmt.Fprintf(transcript, "level %d, %d workers\n", h.profile.level, h.profile.workerCount)
+	}
+	return runGuarded(h.profile, statistics, transcript, h.runSteps)
 }
 
 // FormatTranscript executes h, and returns its commands, faults, starts and final state.
 func (h History) FormatTranscript() string {
 	var transcript bytes.Buffer
-	fmt.Fprintf(&transcript, "level %d, %d workers\n", h.profile.level, h.profile.workerCount)
-	if violation := runGuarded(h.profile, NewStatistics(), &transcript, h.runSteps); violation != nil {
+	if violation := h.execute(NewStatistics(), &transcript); violation != nil {
 		transcript.WriteString(violation.Error())
 	}
 	return transcript.String()
@@ -232,14 +250,8 @@ func (h History) runSteps(w *world) {
 func runGuarded(p profile, statistics *Statistics, transcript *bytes.Buffer, run func(*world)) (violation *Violation) {
 	var w *world
 	defer func() {
-		switch recovered := recover().(type) {
-		case nil:
-		case *Violation:
-			if violation = recovered; w != nil && transcript != nil {
-				w.logState()
-			}
-		default:
-			violation = &Violation{Kind: Panic, Description: fmt.Sprintf("%v\n%s", recovered, debug.Stack())}
+		if violation = convertPanic(recover()); violation != nil && violation.Kind != Panic && w != nil && transcript != nil {
+			w.logState()
 		}
 	}()
 	w = newWorld(p, statistics, transcript)
@@ -257,7 +269,7 @@ func (h History) Shrink(kind Kind) History {
 		if statistics.events[commandsEvent] > maxShrinkCommands {
 			return false
 		}
-		violation := History{h.profile, steps}.Run(statistics)
+		violation := History{h.profile, h.workload, steps}.Run(statistics)
 		if violation == nil || violation.Kind != kind {
 			return false
 		}

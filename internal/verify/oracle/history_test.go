@@ -147,7 +147,7 @@ func TestShrinkKeepsTheViolationInFewerSteps(t *testing.T) {
 
 func TestOracleImportsNoPartOfTheStateMachineOrTheAgent(t *testing.T) {
 	const module = "github.com/quorate/quorate/"
-	allowed := []string{"api", "certificate", "internal/state", "internal/wire/statepb", "internal/wire/workerpb"}
+	allowed := []string{"api", "certificate", "internal/secret", "internal/state", "internal/wire/statepb", "internal/wire/workerpb"}
 	description, err := build.ImportDir(".", 0)
 	require.NoError(t, err)
 	for _, path := range description.Imports {

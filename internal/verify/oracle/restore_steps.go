@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/internal/state"
 )
 
 // backup is a snapshot with what the oracle knew at its time.
@@ -32,7 +33,7 @@ func (w *world) restoreBackup() outcome {
 	}
 	w.logStep("! restore")
 	w.registerTasks()
-	w.cluster.restoreBackup(w.backup.snapshot)
+	w.cluster.restoreBackup(w.backup.snapshot, state.FeatureLevel)
 	w.ledger.decisions, w.revisions, w.omittedServices = w.backup.decisions.clone(), maps.Clone(w.backup.revisions), maps.Clone(w.backup.omittedServices)
 	for name := range w.ledger.unusedSelections {
 		delete(w.ledger.expected, name)

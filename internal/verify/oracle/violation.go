@@ -1,6 +1,9 @@
 package oracle
 
-import "fmt"
+import (
+	"fmt"
+	"runtime/debug"
+)
 
 // Kind classifies a violation.
 type Kind string
@@ -27,6 +30,24 @@ const (
 	ReplicaDownAfterMove Kind = "replica down after a move"
 	// JobInterruptedByMove is a running job that a move has stopped before its drain timeout.
 	JobInterruptedByMove Kind = "job interrupted by a move"
+	// JobRepeated is a task that repeats completed work, or work that must run at most once.
+	JobRepeated Kind = "job repeated"
+	// FalseOutcome is a job or a run whose result contradicts what its tasks have done.
+	FalseOutcome Kind = "false outcome"
+	// WrongRun is a task of a scheduled run at a time, with a spec or on a worker that the run does not permit.
+	WrongRun Kind = "wrong run"
+	// LastReadyTaskStopped is the stop of a service's last ready task that its update order does not require.
+	LastReadyTaskStopped Kind = "last ready task stopped"
+	// WrongVictim is the preemption of a task that is exempt from it.
+	WrongVictim Kind = "wrong victim"
+	// WrongCanaries is an unpromoted update with more canaries than its spec states, or one that awaits the promotion without any.
+	WrongCanaries Kind = "wrong canaries"
+	// WrongRollback is a rollback without a revision to one that has failed or was undone.
+	WrongRollback Kind = "wrong rollback"
+	// LimitExceeded is a sum of reservations above a worker's capacity or a key's quota.
+	LimitExceeded Kind = "limit exceeded"
+	// NoConvergence is a service that lacks a task for which a worker has room, after all faults have ended.
+	NoConvergence Kind = "no convergence"
 	// RejectionChangedState is a rejected command with a visible effect.
 	RejectionChangedState Kind = "rejection changed the state"
 	// RaiseRestartedTask is a task that the raise of the feature level has stopped.
@@ -52,4 +73,12 @@ func (v *Violation) Error() string { return string(v.Kind) + ": " + v.Descriptio
 // reportViolation ends the history: runGuarded recovers the value.
 func reportViolation(kind Kind, format string, arguments ...any) {
 	panic(&Violation{Kind: kind, Description: fmt.Sprintf(format, arguments...)})
+}
+
+// convertPanic returns the violation for a result of recover, or nil if there was no panic.
+func convertPanic(recovered any) *Violation {
+	if violation, isViolation := recovered.(*Violation); isViolation || recovered == nil {
+		return violation
+	}
+	return &Violation{Kind: Panic, Description: fmt.Sprintf("%v\n%s", recovered, debug.Stack())}
 }

@@ -380,9 +380,11 @@ type WorkerCondition struct {
 	// VolumeStatus.store, if its proof is valid. An absent value keeps what the state has. From feature level 5.
 	VolumeStore *api.VolumeStoreStatus `protobuf:"bytes,100,opt,name=volume_store,json=volumeStore,proto3" json:"volume_store,omitempty"`
 	// WorkerSpec.architecture. An empty value keeps what the state has. From feature level 5.
-	Architecture  string `protobuf:"bytes,11,opt,name=architecture,proto3" json:"architecture,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Architecture string `protobuf:"bytes,11,opt,name=architecture,proto3" json:"architecture,omitempty"`
+	// Heartbeat.unready_task_ids. From feature level 6.
+	UnreadyTaskIds []uint64 `protobuf:"fixed64,170,rep,packed,name=unready_task_ids,json=unreadyTaskIds,proto3" json:"unready_task_ids,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *WorkerCondition) Reset() {
@@ -504,6 +506,13 @@ func (x *WorkerCondition) GetArchitecture() string {
 		return x.Architecture
 	}
 	return ""
+}
+
+func (x *WorkerCondition) GetUnreadyTaskIds() []uint64 {
+	if x != nil {
+		return x.UnreadyTaskIds
+	}
+	return nil
 }
 
 // TaskStatusUpdate is everything that has happened to a task. Each flag, once set, stays set.
@@ -745,7 +754,7 @@ const file_internal_wire_statepb_block_proto_rawDesc = "" +
 	"\x0evolume_updates\x18d \x03(\v2\x18.quorate.v1.VolumeUpdateR\rvolumeUpdates\x12\x1f\n" +
 	"\vis_degraded\x18e \x01(\bR\n" +
 	"isDegraded\x120\n" +
-	"\x14is_status_incomplete\x18f \x01(\bR\x12isStatusIncomplete\"\xaa\x04\n" +
+	"\x14is_status_incomplete\x18f \x01(\bR\x12isStatusIncomplete\"\xd5\x04\n" +
 	"\x0fWorkerCondition\x12\x1d\n" +
 	"\n" +
 	"worker_key\x18\x01 \x01(\fR\tworkerKey\x12\x1f\n" +
@@ -765,7 +774,8 @@ const file_internal_wire_statepb_block_proto_rawDesc = "" +
 	"\vhas_stopped\x18\x0f \x01(\bR\n" +
 	"hasStopped\x12@\n" +
 	"\fvolume_store\x18d \x01(\v2\x1d.quorate.v1.VolumeStoreStatusR\vvolumeStore\x12\"\n" +
-	"\farchitecture\x18\v \x01(\tR\farchitectureB\n" +
+	"\farchitecture\x18\v \x01(\tR\farchitecture\x12)\n" +
+	"\x10unready_task_ids\x18\xaa\x01 \x03(\x06R\x0eunreadyTaskIdsB\n" +
 	"\n" +
 	"\b_runtime\"\x82\x02\n" +
 	"\x10TaskStatusUpdate\x12\x17\n" +

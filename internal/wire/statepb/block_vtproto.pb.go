@@ -5,6 +5,7 @@
 package statepb
 
 import (
+	binary "encoding/binary"
 	fmt "fmt"
 	protohelpers "github.com/planetscale/vtprotobuf/protohelpers"
 	api "github.com/quorate/quorate/api"
@@ -194,6 +195,11 @@ func (m *WorkerCondition) CloneVT() *WorkerCondition {
 	if rhs := m.Runtime; rhs != nil {
 		tmpVal := *rhs
 		r.Runtime = &tmpVal
+	}
+	if rhs := m.UnreadyTaskIds; rhs != nil {
+		tmpContainer := make([]uint64, len(rhs))
+		copy(tmpContainer, rhs)
+		r.UnreadyTaskIds = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -559,6 +565,15 @@ func (this *WorkerCondition) EqualVT(that *WorkerCondition) bool {
 	}
 	if !this.VolumeStore.EqualVT(that.VolumeStore) {
 		return false
+	}
+	if len(this.UnreadyTaskIds) != len(that.UnreadyTaskIds) {
+		return false
+	}
+	for i, vx := range this.UnreadyTaskIds {
+		vy := that.UnreadyTaskIds[i]
+		if vx != vy {
+			return false
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1066,6 +1081,17 @@ func (m *WorkerCondition) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.UnreadyTaskIds) > 0 {
+		for iNdEx := len(m.UnreadyTaskIds) - 1; iNdEx >= 0; iNdEx-- {
+			i -= 8
+			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.UnreadyTaskIds[iNdEx]))
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.UnreadyTaskIds)*8))
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0xd2
+	}
 	if m.VolumeStore != nil {
 		size, err := m.VolumeStore.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -1569,6 +1595,9 @@ func (m *WorkerCondition) SizeVT() (n int) {
 	if m.VolumeStore != nil {
 		l = m.VolumeStore.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if len(m.UnreadyTaskIds) > 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.UnreadyTaskIds)*8)) + len(m.UnreadyTaskIds)*8
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2972,6 +3001,58 @@ func (m *WorkerCondition) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 170:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.UnreadyTaskIds = append(m.UnreadyTaskIds, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.UnreadyTaskIds) == 0 {
+					m.UnreadyTaskIds = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.UnreadyTaskIds = append(m.UnreadyTaskIds, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnreadyTaskIds", wireType)
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

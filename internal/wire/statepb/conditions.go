@@ -26,3 +26,8 @@ func LimitConditions(conditions []*WorkerCondition, featureLevel uint32) []*Work
 	}
 	return conditions[:count]
 }
+
+// LimitUnreadyTasks returns the first elements of taskIDs, as many as count in a WorkerCondition.
+func LimitUnreadyTasks(taskIDs []uint64) []uint64 {
+	return taskIDs[:min(len(taskIDs), MaxUnreadyTasks)]
+}

@@ -677,8 +677,10 @@ type WorkerRecord struct {
 	HasIndexMac bool `protobuf:"varint,62,opt,name=has_index_mac,json=hasIndexMac,proto3" json:"has_index_mac,omitempty"`
 	// From feature level 6.
 	InventoryUsage *InventoryUsage `protobuf:"bytes,101,opt,name=inventory_usage,json=inventoryUsage,proto3" json:"inventory_usage,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// WorkerCondition.unready_task_ids, unless that is empty. From feature level 6.
+	UnreadyTasks  *TaskIDList `protobuf:"bytes,171,opt,name=unready_tasks,json=unreadyTasks,proto3" json:"unready_tasks,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *WorkerRecord) Reset() {
@@ -861,6 +863,13 @@ func (x *WorkerRecord) GetHasIndexMac() bool {
 func (x *WorkerRecord) GetInventoryUsage() *InventoryUsage {
 	if x != nil {
 		return x.InventoryUsage
+	}
+	return nil
+}
+
+func (x *WorkerRecord) GetUnreadyTasks() *TaskIDList {
+	if x != nil {
+		return x.UnreadyTasks
 	}
 	return nil
 }
@@ -1069,7 +1078,9 @@ type TaskRecord struct {
 	// AssignedTask.gpu_mask. From feature level 5.
 	GpuMask uint64 `protobuf:"varint,140,opt,name=gpu_mask,json=gpuMask,proto3" json:"gpu_mask,omitempty"`
 	// Not 0 for a standby task of a move with data: 1 until its worker has prepared it, and then 2. From feature level 6.
-	Standby       uint32 `protobuf:"varint,230,opt,name=standby,proto3" json:"standby,omitempty"`
+	Standby uint32 `protobuf:"varint,230,opt,name=standby,proto3" json:"standby,omitempty"`
+	// The task is in WorkerRecord.unready_tasks, as of the worker's last reconciliation. From feature level 6.
+	HasUnreadyRun bool `protobuf:"varint,171,opt,name=has_unready_run,json=hasUnreadyRun,proto3" json:"has_unready_run,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1298,6 +1309,13 @@ func (x *TaskRecord) GetStandby() uint32 {
 		return x.Standby
 	}
 	return 0
+}
+
+func (x *TaskRecord) GetHasUnreadyRun() bool {
+	if x != nil {
+		return x.HasUnreadyRun
+	}
+	return false
 }
 
 // SlotRecord is one replica of a service. A record without a phase is a deletion.
@@ -2007,7 +2025,7 @@ type ServiceRecord struct {
 	AddressIndex *uint32 `protobuf:"varint,160,opt,name=address_index,json=addressIndex,proto3,oneof" json:"address_index,omitempty"`
 	// The outcomes of the replicas of a job that scale-downs have removed, as store.RemovedReplicas encodes them. From feature level 6.
 	RemovedReplicas []uint32 `protobuf:"varint,211,rep,packed,name=removed_replicas,json=removedReplicas,proto3" json:"removed_replicas,omitempty"`
-	// The current work of this global job was unfinished in the backup of a restore, so each new slot fails. From feature level 6.
+	// The backup of a restore had the current work of this global job, so each new slot fails. From feature level 6.
 	HasRestoredWork bool `protobuf:"varint,212,opt,name=has_restored_work,json=hasRestoredWork,proto3" json:"has_restored_work,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
@@ -2246,6 +2264,51 @@ func (x *ServiceRecord) GetHasRestoredWork() bool {
 	return false
 }
 
+// TaskIDList is a list that a comparable struct can refer to.
+type TaskIDList struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Ids           []uint64               `protobuf:"fixed64,1,rep,packed,name=ids,proto3" json:"ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TaskIDList) Reset() {
+	*x = TaskIDList{}
+	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TaskIDList) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TaskIDList) ProtoMessage() {}
+
+func (x *TaskIDList) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TaskIDList.ProtoReflect.Descriptor instead.
+func (*TaskIDList) Descriptor() ([]byte, []int) {
+	return file_internal_wire_statepb_fleet_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *TaskIDList) GetIds() []uint64 {
+	if x != nil {
+		return x.Ids
+	}
+	return nil
+}
+
 // JobRecord is the state of a job that has a schedule, or has been the target of RunJob.
 type JobRecord struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -2266,7 +2329,7 @@ type JobRecord struct {
 
 func (x *JobRecord) Reset() {
 	*x = JobRecord{}
-	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[16]
+	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2278,7 +2341,7 @@ func (x *JobRecord) String() string {
 func (*JobRecord) ProtoMessage() {}
 
 func (x *JobRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[16]
+	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2291,7 +2354,7 @@ func (x *JobRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JobRecord.ProtoReflect.Descriptor instead.
 func (*JobRecord) Descriptor() ([]byte, []int) {
-	return file_internal_wire_statepb_fleet_proto_rawDescGZIP(), []int{16}
+	return file_internal_wire_statepb_fleet_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *JobRecord) GetStatus() *api.JobStatus {
@@ -2348,7 +2411,7 @@ type CountChangeRecord struct {
 
 func (x *CountChangeRecord) Reset() {
 	*x = CountChangeRecord{}
-	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[17]
+	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2360,7 +2423,7 @@ func (x *CountChangeRecord) String() string {
 func (*CountChangeRecord) ProtoMessage() {}
 
 func (x *CountChangeRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[17]
+	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2373,7 +2436,7 @@ func (x *CountChangeRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CountChangeRecord.ProtoReflect.Descriptor instead.
 func (*CountChangeRecord) Descriptor() ([]byte, []int) {
-	return file_internal_wire_statepb_fleet_proto_rawDescGZIP(), []int{17}
+	return file_internal_wire_statepb_fleet_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *CountChangeRecord) GetPreviousReplicas() uint32 {
@@ -2403,7 +2466,7 @@ type RegionLossList struct {
 
 func (x *RegionLossList) Reset() {
 	*x = RegionLossList{}
-	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[18]
+	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2415,7 +2478,7 @@ func (x *RegionLossList) String() string {
 func (*RegionLossList) ProtoMessage() {}
 
 func (x *RegionLossList) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[18]
+	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2428,7 +2491,7 @@ func (x *RegionLossList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegionLossList.ProtoReflect.Descriptor instead.
 func (*RegionLossList) Descriptor() ([]byte, []int) {
-	return file_internal_wire_statepb_fleet_proto_rawDescGZIP(), []int{18}
+	return file_internal_wire_statepb_fleet_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *RegionLossList) GetEntries() []*RegionLoss {
@@ -2460,7 +2523,7 @@ type RegionLoss struct {
 
 func (x *RegionLoss) Reset() {
 	*x = RegionLoss{}
-	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[19]
+	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2472,7 +2535,7 @@ func (x *RegionLoss) String() string {
 func (*RegionLoss) ProtoMessage() {}
 
 func (x *RegionLoss) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[19]
+	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2485,7 +2548,7 @@ func (x *RegionLoss) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegionLoss.ProtoReflect.Descriptor instead.
 func (*RegionLoss) Descriptor() ([]byte, []int) {
-	return file_internal_wire_statepb_fleet_proto_rawDescGZIP(), []int{19}
+	return file_internal_wire_statepb_fleet_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *RegionLoss) GetRegion() string {
@@ -2527,7 +2590,7 @@ type ResizeRecord struct {
 
 func (x *ResizeRecord) Reset() {
 	*x = ResizeRecord{}
-	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[20]
+	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2539,7 +2602,7 @@ func (x *ResizeRecord) String() string {
 func (*ResizeRecord) ProtoMessage() {}
 
 func (x *ResizeRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[20]
+	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2552,7 +2615,7 @@ func (x *ResizeRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResizeRecord.ProtoReflect.Descriptor instead.
 func (*ResizeRecord) Descriptor() ([]byte, []int) {
-	return file_internal_wire_statepb_fleet_proto_rawDescGZIP(), []int{20}
+	return file_internal_wire_statepb_fleet_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ResizeRecord) GetTarget() uint32 {
@@ -2599,7 +2662,7 @@ type RolloutRecord struct {
 
 func (x *RolloutRecord) Reset() {
 	*x = RolloutRecord{}
-	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[21]
+	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2611,7 +2674,7 @@ func (x *RolloutRecord) String() string {
 func (*RolloutRecord) ProtoMessage() {}
 
 func (x *RolloutRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[21]
+	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2624,7 +2687,7 @@ func (x *RolloutRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RolloutRecord.ProtoReflect.Descriptor instead.
 func (*RolloutRecord) Descriptor() ([]byte, []int) {
-	return file_internal_wire_statepb_fleet_proto_rawDescGZIP(), []int{21}
+	return file_internal_wire_statepb_fleet_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *RolloutRecord) GetNumber() uint32 {
@@ -2760,7 +2823,7 @@ type ScanRecord struct {
 
 func (x *ScanRecord) Reset() {
 	*x = ScanRecord{}
-	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[22]
+	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2772,7 +2835,7 @@ func (x *ScanRecord) String() string {
 func (*ScanRecord) ProtoMessage() {}
 
 func (x *ScanRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[22]
+	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2785,7 +2848,7 @@ func (x *ScanRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanRecord.ProtoReflect.Descriptor instead.
 func (*ScanRecord) Descriptor() ([]byte, []int) {
-	return file_internal_wire_statepb_fleet_proto_rawDescGZIP(), []int{22}
+	return file_internal_wire_statepb_fleet_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ScanRecord) GetCause() *api.Cause {
@@ -2843,7 +2906,7 @@ type ServiceHistoryRecord struct {
 
 func (x *ServiceHistoryRecord) Reset() {
 	*x = ServiceHistoryRecord{}
-	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[23]
+	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2855,7 +2918,7 @@ func (x *ServiceHistoryRecord) String() string {
 func (*ServiceHistoryRecord) ProtoMessage() {}
 
 func (x *ServiceHistoryRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[23]
+	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2868,7 +2931,7 @@ func (x *ServiceHistoryRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceHistoryRecord.ProtoReflect.Descriptor instead.
 func (*ServiceHistoryRecord) Descriptor() ([]byte, []int) {
-	return file_internal_wire_statepb_fleet_proto_rawDescGZIP(), []int{23}
+	return file_internal_wire_statepb_fleet_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ServiceHistoryRecord) GetRevisions() []*api.Revision {
@@ -2982,7 +3045,7 @@ const file_internal_wire_statepb_fleet_proto_rawDesc = "" +
 	"\x06cursor\x18\x01 \x01(\rR\x06cursor\x125\n" +
 	"\x17first_eviction_clock_ms\x18\x02 \x01(\x03R\x14firstEvictionClockMs\x123\n" +
 	"\x16last_eviction_clock_ms\x18\x03 \x01(\x03R\x13lastEvictionClockMs\x12\x16\n" +
-	"\x06worker\x18\x04 \x01(\tR\x06worker\"\xc6\a\n" +
+	"\x06worker\x18\x04 \x01(\tR\x06worker\"\x84\b\n" +
 	"\fWorkerRecord\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12*\n" +
 	"\x04spec\x18\x02 \x01(\v2\x16.quorate.v1.WorkerSpecR\x04spec\x12<\n" +
@@ -3011,7 +3074,8 @@ const file_internal_wire_statepb_fleet_proto_rawDesc = "" +
 	"exclusions\x12@\n" +
 	"\fvolume_store\x18d \x01(\v2\x1d.quorate.v1.VolumeStoreStatusR\vvolumeStore\x12\"\n" +
 	"\rhas_index_mac\x18> \x01(\bR\vhasIndexMac\x12C\n" +
-	"\x0finventory_usage\x18e \x01(\v2\x1a.quorate.v1.InventoryUsageR\x0einventoryUsage\"@\n" +
+	"\x0finventory_usage\x18e \x01(\v2\x1a.quorate.v1.InventoryUsageR\x0einventoryUsage\x12<\n" +
+	"\runready_tasks\x18\xab\x01 \x01(\v2\x16.quorate.v1.TaskIDListR\funreadyTasks\"@\n" +
 	"\rExclusionList\x12/\n" +
 	"\aentries\x18\x01 \x03(\v2\x15.quorate.v1.ExclusionR\aentries\"S\n" +
 	"\tExclusion\x12\x1d\n" +
@@ -3021,7 +3085,7 @@ const file_internal_wire_statepb_fleet_proto_rawDesc = "" +
 	"\x0eTemplateRecord\x12!\n" +
 	"\fservice_name\x18\x01 \x01(\tR\vserviceName\x12\x16\n" +
 	"\x06global\x18\x02 \x01(\bR\x06global\x12\x12\n" +
-	"\x04spec\x18\x03 \x01(\fR\x04spec\"\x97\b\n" +
+	"\x04spec\x18\x03 \x01(\fR\x04spec\"\xc0\b\n" +
 	"\n" +
 	"TaskRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1d\n" +
@@ -3053,7 +3117,8 @@ const file_internal_wire_statepb_fleet_proto_rawDesc = "" +
 	"\x17drain_deadline_clock_ms\x18\x11 \x01(\x03R\x14drainDeadlineClockMs\x12,\n" +
 	"\x12runs_to_completion\x18x \x01(\bR\x10runsToCompletion\x12\x1a\n" +
 	"\bgpu_mask\x18\x8c\x01 \x01(\x04R\agpuMask\x12\x19\n" +
-	"\astandby\x18\xe6\x01 \x01(\rR\astandby\"\xb0\x04\n" +
+	"\astandby\x18\xe6\x01 \x01(\rR\astandby\x12'\n" +
+	"\x0fhas_unready_run\x18\xab\x01 \x01(\bR\rhasUnreadyRun\"\xb0\x04\n" +
 	"\n" +
 	"SlotRecord\x12\x1d\n" +
 	"\n" +
@@ -3165,7 +3230,10 @@ const file_internal_wire_statepb_fleet_proto_rawDesc = "" +
 	"\x10removed_replicas\x18\xd3\x01 \x03(\rR\x0fremovedReplicas\x12+\n" +
 	"\x11has_restored_work\x18\xd4\x01 \x01(\bR\x0fhasRestoredWorkB\x14\n" +
 	"\x12_fallback_replicasB\x10\n" +
-	"\x0e_address_index\"\x8f\x02\n" +
+	"\x0e_address_index\"\x1e\n" +
+	"\n" +
+	"TaskIDList\x12\x10\n" +
+	"\x03ids\x18\x01 \x03(\x06R\x03ids\"\x8f\x02\n" +
 	"\tJobRecord\x12-\n" +
 	"\x06status\x18\x01 \x01(\v2\x15.quorate.v1.JobStatusR\x06status\x12\x1a\n" +
 	"\breplicas\x18\x02 \x01(\rR\breplicas\x12'\n" +
@@ -3235,7 +3303,7 @@ func file_internal_wire_statepb_fleet_proto_rawDescGZIP() []byte {
 	return file_internal_wire_statepb_fleet_proto_rawDescData
 }
 
-var file_internal_wire_statepb_fleet_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_internal_wire_statepb_fleet_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_internal_wire_statepb_fleet_proto_goTypes = []any{
 	(*FleetRecord)(nil),            // 0: quorate.v1.FleetRecord
 	(*PreemptionRecord)(nil),       // 1: quorate.v1.PreemptionRecord
@@ -3253,80 +3321,82 @@ var file_internal_wire_statepb_fleet_proto_goTypes = []any{
 	(*VolumeLocationRecord)(nil),   // 13: quorate.v1.VolumeLocationRecord
 	(*RestartRecord)(nil),          // 14: quorate.v1.RestartRecord
 	(*ServiceRecord)(nil),          // 15: quorate.v1.ServiceRecord
-	(*JobRecord)(nil),              // 16: quorate.v1.JobRecord
-	(*CountChangeRecord)(nil),      // 17: quorate.v1.CountChangeRecord
-	(*RegionLossList)(nil),         // 18: quorate.v1.RegionLossList
-	(*RegionLoss)(nil),             // 19: quorate.v1.RegionLoss
-	(*ResizeRecord)(nil),           // 20: quorate.v1.ResizeRecord
-	(*RolloutRecord)(nil),          // 21: quorate.v1.RolloutRecord
-	(*ScanRecord)(nil),             // 22: quorate.v1.ScanRecord
-	(*ServiceHistoryRecord)(nil),   // 23: quorate.v1.ServiceHistoryRecord
-	(*api.NetworkSettings)(nil),    // 24: quorate.v1.NetworkSettings
-	(*VolumeFleetRecord)(nil),      // 25: quorate.v1.VolumeFleetRecord
-	(*api.OrchestrationPause)(nil), // 26: quorate.v1.OrchestrationPause
-	(*api.WorkerSpec)(nil),         // 27: quorate.v1.WorkerSpec
-	(api.Availability)(0),          // 28: quorate.v1.Availability
-	(*api.Cause)(nil),              // 29: quorate.v1.Cause
-	(*api.WorkerTunnel)(nil),       // 30: quorate.v1.WorkerTunnel
-	(*api.WorkerProblem)(nil),      // 31: quorate.v1.WorkerProblem
-	(*api.VolumeStoreStatus)(nil),  // 32: quorate.v1.VolumeStoreStatus
-	(*InventoryUsage)(nil),         // 33: quorate.v1.InventoryUsage
-	(*api.RestartPolicy)(nil),      // 34: quorate.v1.RestartPolicy
-	(*TaskMountRecord)(nil),        // 35: quorate.v1.TaskMountRecord
-	(*api.JobStatus)(nil),          // 36: quorate.v1.JobStatus
-	(api.RolloutState)(0),          // 37: quorate.v1.RolloutState
-	(*api.Revision)(nil),           // 38: quorate.v1.Revision
-	(*api.TaskInfo)(nil),           // 39: quorate.v1.TaskInfo
+	(*TaskIDList)(nil),             // 16: quorate.v1.TaskIDList
+	(*JobRecord)(nil),              // 17: quorate.v1.JobRecord
+	(*CountChangeRecord)(nil),      // 18: quorate.v1.CountChangeRecord
+	(*RegionLossList)(nil),         // 19: quorate.v1.RegionLossList
+	(*RegionLoss)(nil),             // 20: quorate.v1.RegionLoss
+	(*ResizeRecord)(nil),           // 21: quorate.v1.ResizeRecord
+	(*RolloutRecord)(nil),          // 22: quorate.v1.RolloutRecord
+	(*ScanRecord)(nil),             // 23: quorate.v1.ScanRecord
+	(*ServiceHistoryRecord)(nil),   // 24: quorate.v1.ServiceHistoryRecord
+	(*api.NetworkSettings)(nil),    // 25: quorate.v1.NetworkSettings
+	(*VolumeFleetRecord)(nil),      // 26: quorate.v1.VolumeFleetRecord
+	(*api.OrchestrationPause)(nil), // 27: quorate.v1.OrchestrationPause
+	(*api.WorkerSpec)(nil),         // 28: quorate.v1.WorkerSpec
+	(api.Availability)(0),          // 29: quorate.v1.Availability
+	(*api.Cause)(nil),              // 30: quorate.v1.Cause
+	(*api.WorkerTunnel)(nil),       // 31: quorate.v1.WorkerTunnel
+	(*api.WorkerProblem)(nil),      // 32: quorate.v1.WorkerProblem
+	(*api.VolumeStoreStatus)(nil),  // 33: quorate.v1.VolumeStoreStatus
+	(*InventoryUsage)(nil),         // 34: quorate.v1.InventoryUsage
+	(*api.RestartPolicy)(nil),      // 35: quorate.v1.RestartPolicy
+	(*TaskMountRecord)(nil),        // 36: quorate.v1.TaskMountRecord
+	(*api.JobStatus)(nil),          // 37: quorate.v1.JobStatus
+	(api.RolloutState)(0),          // 38: quorate.v1.RolloutState
+	(*api.Revision)(nil),           // 39: quorate.v1.Revision
+	(*api.TaskInfo)(nil),           // 40: quorate.v1.TaskInfo
 }
 var file_internal_wire_statepb_fleet_proto_depIdxs = []int32{
 	4,  // 0: quorate.v1.FleetRecord.peer_scan:type_name -> quorate.v1.PeerScanRecord
-	24, // 1: quorate.v1.FleetRecord.network:type_name -> quorate.v1.NetworkSettings
-	25, // 2: quorate.v1.FleetRecord.volumes:type_name -> quorate.v1.VolumeFleetRecord
+	25, // 1: quorate.v1.FleetRecord.network:type_name -> quorate.v1.NetworkSettings
+	26, // 2: quorate.v1.FleetRecord.volumes:type_name -> quorate.v1.VolumeFleetRecord
 	1,  // 3: quorate.v1.FleetRecord.preemption:type_name -> quorate.v1.PreemptionRecord
-	26, // 4: quorate.v1.FleetRecord.pause:type_name -> quorate.v1.OrchestrationPause
+	27, // 4: quorate.v1.FleetRecord.pause:type_name -> quorate.v1.OrchestrationPause
 	2,  // 5: quorate.v1.PreemptionRecord.claims:type_name -> quorate.v1.PreemptionClaim
 	3,  // 6: quorate.v1.PreemptionClaim.demand:type_name -> quorate.v1.ResourceAmount
 	3,  // 7: quorate.v1.PreemptionClaim.reserved:type_name -> quorate.v1.ResourceAmount
-	27, // 8: quorate.v1.WorkerRecord.spec:type_name -> quorate.v1.WorkerSpec
-	28, // 9: quorate.v1.WorkerRecord.availability:type_name -> quorate.v1.Availability
-	29, // 10: quorate.v1.WorkerRecord.review_cause:type_name -> quorate.v1.Cause
-	29, // 11: quorate.v1.WorkerRecord.drain_cause:type_name -> quorate.v1.Cause
-	30, // 12: quorate.v1.WorkerRecord.tunnel:type_name -> quorate.v1.WorkerTunnel
-	31, // 13: quorate.v1.WorkerRecord.problem:type_name -> quorate.v1.WorkerProblem
+	28, // 8: quorate.v1.WorkerRecord.spec:type_name -> quorate.v1.WorkerSpec
+	29, // 9: quorate.v1.WorkerRecord.availability:type_name -> quorate.v1.Availability
+	30, // 10: quorate.v1.WorkerRecord.review_cause:type_name -> quorate.v1.Cause
+	30, // 11: quorate.v1.WorkerRecord.drain_cause:type_name -> quorate.v1.Cause
+	31, // 12: quorate.v1.WorkerRecord.tunnel:type_name -> quorate.v1.WorkerTunnel
+	32, // 13: quorate.v1.WorkerRecord.problem:type_name -> quorate.v1.WorkerProblem
 	6,  // 14: quorate.v1.WorkerRecord.exclusions:type_name -> quorate.v1.ExclusionList
-	32, // 15: quorate.v1.WorkerRecord.volume_store:type_name -> quorate.v1.VolumeStoreStatus
-	33, // 16: quorate.v1.WorkerRecord.inventory_usage:type_name -> quorate.v1.InventoryUsage
-	7,  // 17: quorate.v1.ExclusionList.entries:type_name -> quorate.v1.Exclusion
-	29, // 18: quorate.v1.Exclusion.cause:type_name -> quorate.v1.Cause
-	8,  // 19: quorate.v1.TaskRecord.template:type_name -> quorate.v1.TemplateRecord
-	29, // 20: quorate.v1.TaskRecord.cause:type_name -> quorate.v1.Cause
-	34, // 21: quorate.v1.TaskRecord.offline_restart:type_name -> quorate.v1.RestartPolicy
-	35, // 22: quorate.v1.TaskRecord.mounts:type_name -> quorate.v1.TaskMountRecord
-	29, // 23: quorate.v1.SlotRecord.cause:type_name -> quorate.v1.Cause
-	14, // 24: quorate.v1.SlotRecord.restart:type_name -> quorate.v1.RestartRecord
-	11, // 25: quorate.v1.SlotRecord.reservation:type_name -> quorate.v1.ReservationRecord
-	20, // 26: quorate.v1.ServiceRecord.resizes:type_name -> quorate.v1.ResizeRecord
-	21, // 27: quorate.v1.ServiceRecord.rollout:type_name -> quorate.v1.RolloutRecord
-	22, // 28: quorate.v1.ServiceRecord.scan:type_name -> quorate.v1.ScanRecord
-	18, // 29: quorate.v1.ServiceRecord.region_losses:type_name -> quorate.v1.RegionLossList
-	17, // 30: quorate.v1.ServiceRecord.count_change:type_name -> quorate.v1.CountChangeRecord
-	16, // 31: quorate.v1.ServiceRecord.job:type_name -> quorate.v1.JobRecord
-	36, // 32: quorate.v1.JobRecord.status:type_name -> quorate.v1.JobStatus
-	29, // 33: quorate.v1.JobRecord.cause:type_name -> quorate.v1.Cause
-	19, // 34: quorate.v1.RegionLossList.entries:type_name -> quorate.v1.RegionLoss
-	29, // 35: quorate.v1.ResizeRecord.cause:type_name -> quorate.v1.Cause
-	37, // 36: quorate.v1.RolloutRecord.state:type_name -> quorate.v1.RolloutState
-	29, // 37: quorate.v1.RolloutRecord.cause:type_name -> quorate.v1.Cause
-	29, // 38: quorate.v1.ScanRecord.cause:type_name -> quorate.v1.Cause
-	38, // 39: quorate.v1.ServiceHistoryRecord.revisions:type_name -> quorate.v1.Revision
-	38, // 40: quorate.v1.ServiceHistoryRecord.fallback:type_name -> quorate.v1.Revision
-	39, // 41: quorate.v1.ServiceHistoryRecord.exits:type_name -> quorate.v1.TaskInfo
-	38, // 42: quorate.v1.ServiceHistoryRecord.retained:type_name -> quorate.v1.Revision
-	43, // [43:43] is the sub-list for method output_type
-	43, // [43:43] is the sub-list for method input_type
-	43, // [43:43] is the sub-list for extension type_name
-	43, // [43:43] is the sub-list for extension extendee
-	0,  // [0:43] is the sub-list for field type_name
+	33, // 15: quorate.v1.WorkerRecord.volume_store:type_name -> quorate.v1.VolumeStoreStatus
+	34, // 16: quorate.v1.WorkerRecord.inventory_usage:type_name -> quorate.v1.InventoryUsage
+	16, // 17: quorate.v1.WorkerRecord.unready_tasks:type_name -> quorate.v1.TaskIDList
+	7,  // 18: quorate.v1.ExclusionList.entries:type_name -> quorate.v1.Exclusion
+	30, // 19: quorate.v1.Exclusion.cause:type_name -> quorate.v1.Cause
+	8,  // 20: quorate.v1.TaskRecord.template:type_name -> quorate.v1.TemplateRecord
+	30, // 21: quorate.v1.TaskRecord.cause:type_name -> quorate.v1.Cause
+	35, // 22: quorate.v1.TaskRecord.offline_restart:type_name -> quorate.v1.RestartPolicy
+	36, // 23: quorate.v1.TaskRecord.mounts:type_name -> quorate.v1.TaskMountRecord
+	30, // 24: quorate.v1.SlotRecord.cause:type_name -> quorate.v1.Cause
+	14, // 25: quorate.v1.SlotRecord.restart:type_name -> quorate.v1.RestartRecord
+	11, // 26: quorate.v1.SlotRecord.reservation:type_name -> quorate.v1.ReservationRecord
+	21, // 27: quorate.v1.ServiceRecord.resizes:type_name -> quorate.v1.ResizeRecord
+	22, // 28: quorate.v1.ServiceRecord.rollout:type_name -> quorate.v1.RolloutRecord
+	23, // 29: quorate.v1.ServiceRecord.scan:type_name -> quorate.v1.ScanRecord
+	19, // 30: quorate.v1.ServiceRecord.region_losses:type_name -> quorate.v1.RegionLossList
+	18, // 31: quorate.v1.ServiceRecord.count_change:type_name -> quorate.v1.CountChangeRecord
+	17, // 32: quorate.v1.ServiceRecord.job:type_name -> quorate.v1.JobRecord
+	37, // 33: quorate.v1.JobRecord.status:type_name -> quorate.v1.JobStatus
+	30, // 34: quorate.v1.JobRecord.cause:type_name -> quorate.v1.Cause
+	20, // 35: quorate.v1.RegionLossList.entries:type_name -> quorate.v1.RegionLoss
+	30, // 36: quorate.v1.ResizeRecord.cause:type_name -> quorate.v1.Cause
+	38, // 37: quorate.v1.RolloutRecord.state:type_name -> quorate.v1.RolloutState
+	30, // 38: quorate.v1.RolloutRecord.cause:type_name -> quorate.v1.Cause
+	30, // 39: quorate.v1.ScanRecord.cause:type_name -> quorate.v1.Cause
+	39, // 40: quorate.v1.ServiceHistoryRecord.revisions:type_name -> quorate.v1.Revision
+	39, // 41: quorate.v1.ServiceHistoryRecord.fallback:type_name -> quorate.v1.Revision
+	40, // 42: quorate.v1.ServiceHistoryRecord.exits:type_name -> quorate.v1.TaskInfo
+	39, // 43: quorate.v1.ServiceHistoryRecord.retained:type_name -> quorate.v1.Revision
+	44, // [44:44] is the sub-list for method output_type
+	44, // [44:44] is the sub-list for method input_type
+	44, // [44:44] is the sub-list for extension type_name
+	44, // [44:44] is the sub-list for extension extendee
+	0,  // [0:44] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_statepb_fleet_proto_init() }
@@ -3343,7 +3413,7 @@ func file_internal_wire_statepb_fleet_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_statepb_fleet_proto_rawDesc), len(file_internal_wire_statepb_fleet_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   24,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

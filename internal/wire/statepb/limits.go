@@ -5,6 +5,8 @@ const (
 	// MaxReportConditions is the number of worker conditions that count in a Report, and MaxConditionBytes the largest one.
 	MaxReportConditions = 16
 	MaxConditionBytes   = 896
+	// MaxUnreadyTasks is the number of task IDs that count in a WorkerCondition.
+	MaxUnreadyTasks = 48
 	// Level5MaxReportConditions replaces MaxReportConditions from feature level 5, while they have at most MaxReportConditionBytes together.
 	Level5MaxReportConditions = 128
 	MaxReportConditionBytes   = MaxReportConditions * MaxConditionBytes

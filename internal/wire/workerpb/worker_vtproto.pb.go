@@ -323,6 +323,11 @@ func (m *Heartbeat) CloneVT() *Heartbeat {
 	r.Problem = m.Problem.CloneVT()
 	r.AppliedTunnel = m.AppliedTunnel
 	r.HasUnreadyRun = m.HasUnreadyRun
+	if rhs := m.UnreadyTaskIds; rhs != nil {
+		tmpContainer := make([]uint64, len(rhs))
+		copy(tmpContainer, rhs)
+		r.UnreadyTaskIds = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -924,6 +929,15 @@ func (this *Heartbeat) EqualVT(that *Heartbeat) bool {
 	}
 	if this.HasUnreadyRun != that.HasUnreadyRun {
 		return false
+	}
+	if len(this.UnreadyTaskIds) != len(that.UnreadyTaskIds) {
+		return false
+	}
+	for i, vx := range this.UnreadyTaskIds {
+		vy := that.UnreadyTaskIds[i]
+		if vx != vy {
+			return false
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1993,6 +2007,17 @@ func (m *Heartbeat) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.UnreadyTaskIds) > 0 {
+		for iNdEx := len(m.UnreadyTaskIds) - 1; iNdEx >= 0; iNdEx-- {
+			i -= 8
+			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.UnreadyTaskIds[iNdEx]))
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.UnreadyTaskIds)*8))
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0xd2
+	}
 	if m.HasUnreadyRun {
 		i--
 		if m.HasUnreadyRun {
@@ -2782,6 +2807,9 @@ func (m *Heartbeat) SizeVT() (n int) {
 	}
 	if m.HasUnreadyRun {
 		n += 2
+	}
+	if len(m.UnreadyTaskIds) > 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.UnreadyTaskIds)*8)) + len(m.UnreadyTaskIds)*8
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5440,6 +5468,58 @@ func (m *Heartbeat) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasUnreadyRun = bool(v != 0)
+		case 170:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.UnreadyTaskIds = append(m.UnreadyTaskIds, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.UnreadyTaskIds) == 0 {
+					m.UnreadyTaskIds = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.UnreadyTaskIds = append(m.UnreadyTaskIds, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnreadyTaskIds", wireType)
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

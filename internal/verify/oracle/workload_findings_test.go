@@ -1,0 +1,18 @@
+package oracle
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// Each seed has shown a bug at level 6. A change of the generator needs new ones, which the planted bugs of these rules reveal.
+func TestWorkloadsThatHaveShownBugs(t *testing.T) {
+	for name, seed := range map[string]uint64{
+		"update of a task on a draining worker":               5985,
+		"update and scale-up beside a drain":                  11131,
+		"activation of a worker after a run's start deadline": 15878,
+	} {
+		require.Nil(t, GenerateHistory(seed, WithWorkloads).Run(NewStatistics()), name)
+	}
+}
