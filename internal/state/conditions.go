@@ -3,8 +3,6 @@ package state
 import (
 	"slices"
 
-	"github.com/samber/lo"
-
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/state/spec"
@@ -50,7 +48,10 @@ func (c witnessController) applyConditions(reporters [certificate.ManagerCount]*
 	isApplied := map[string]bool{}
 	var byWorker [certificate.ManagerCount]map[string][]*statepb.WorkerCondition
 	for index := 1; index < len(reporters); index++ {
-		byWorker[index] = lo.GroupBy(reporters[index].GetWorkerConditions(), func(condition *statepb.WorkerCondition) string { return string(condition.WorkerKey) })
+		byWorker[index] = map[string][]*statepb.WorkerCondition{}
+		for _, condition := range reporters[index].GetWorkerConditions() {
+			byWorker[index][string(condition.WorkerKey)] = append(byWorker[index][string(condition.WorkerKey)], condition)
+		}
 	}
 	for index, first := range reporters {
 		for _, condition := range first.GetWorkerConditions() {

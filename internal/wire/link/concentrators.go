@@ -6,6 +6,7 @@ import (
 	"errors"
 	"math/rand/v2"
 	"slices"
+	"time"
 
 	"golang.org/x/time/rate"
 
@@ -24,8 +25,10 @@ type concentratorList struct {
 	failedDials        *rate.Limiter
 	// areHints is set while addresses is from Config.Concentrators, and isBypassed if the last stream has used another path.
 	areHints, isBypassed bool
-	// stopRebalancing, unless nil, ends the goroutine of startRebalancing. It returns the address for which that has closed the connection, or "".
-	stopRebalancing func() string
+	// stopRebalancing, unless nil, ends the goroutine of startRebalancing. It returns the handshake for which that has closed the connection, if any.
+	stopRebalancing func() handshake
+	// successor is that handshake until the next search takes it. Its stream is nil otherwise.
+	successor handshake
 }
 
 // newConcentratorList returns nil unless channel is that of workers.
@@ -78,46 +81,66 @@ func (l *concentratorList) takeUntried() string {
 	return address
 }
 
-// recordConnectionEnd makes the next search begin with the concentrator for which the connection was closed. l may be nil.
+// recordConnectionEnd keeps the handshake for which the connection was closed, for the next search. l may be nil.
 func (l *concentratorList) recordConnectionEnd() {
-	if l == nil || l.stopRebalancing == nil {
-		return
+	if l != nil && l.stopRebalancing != nil {
+		l.successor, l.stopRebalancing = l.stopRebalancing(), nil
 	}
-	if address := l.stopRebalancing(); address != "" {
-		l.startRound(address)
-		l.untried = append(l.untried, address)
+}
+
+// takeSuccessor accepts a nil list.
+func (l *concentratorList) takeSuccessor() (successor handshake) {
+	if l != nil {
+		successor, l.successor = l.successor, handshake{}
 	}
-	l.stopRebalancing = nil
+	return successor
+}
+
+// closeSuccessor accepts a nil list.
+func (l *concentratorList) closeSuccessor() {
+	if stream := l.takeSuccessor().stream; stream != nil {
+		stream.Close()
+	}
 }
 
 func (d *dialer) dialConcentrator(ctx context.Context, address string) (transport.Stream, error) {
 	return d.config.Network.Dial(transport.WithConcentratorDial(ctx, d.index), address, d.config.Channel, d.key)
 }
 
-// startRebalancing spreads the fleet over the concentrators that have returned. From time to time it dials one at random, and closes
-// the connection on path only if manager has signed that handshake.
+// startRebalancing spreads the fleet over the concentrators that have returned, or were only slow. From time to time it dials one at
+// random, and closes the connection on path only if manager has signed that handshake, which then carries the next stream.
 func (d *dialer) startRebalancing(ctx context.Context, path handshake, manager *api.Manager) {
-	interval, addresses, selected := maxConcentratedLifetime, d.concentrators.addresses, make(chan string, 1)
-	if path.concentrator == "" {
-		interval = maxFallbackLifetime
+	addresses, failedDials, selected := d.concentrators.addresses, d.concentrators.failedDials, make(chan handshake, 1)
+	openedAt := time.Now()
+	getInterval := func() time.Duration {
+		if path.concentrator != "" {
+			return maxConcentratedLifetime
+		}
+		return min(max(time.Since(openedAt)/2, minFallbackLifetime), maxFallbackLifetime)
 	}
 	// The connection can outlive the epoch of ctx.
 	ctx, cancel := context.WithCancel(context.WithoutCancel(ctx))
-	d.concentrators.stopRebalancing = func() string {
+	d.concentrators.stopRebalancing = func() handshake {
 		cancel()
 		return <-selected
 	}
 	go func() {
 		defer close(selected)
-		for sleepWithJitter(ctx, interval) {
+		for sleepWithJitter(ctx, getInterval()) {
+			if failedDials.Tokens() < 1 {
+				continue
+			}
 			address := addresses[rand.N(len(addresses))]
 			dialCtx, cancelDial := context.WithTimeout(ctx, dialTimeout)
 			probe, err := d.dialConcentrator(dialCtx, address)
-			if cancelDial(); err == nil && closeProbe(probe, manager) {
-				selected <- address
+			if cancelDial(); err == nil && isSignedBy(probe, manager) {
+				selected <- handshake{concentrator: address, stream: probe}
 				path.stream.Close()
 				return
+			} else if err == nil {
+				probe.Close()
 			}
+			failedDials.Allow()
 		}
 	}()
 }
@@ -125,6 +148,10 @@ func (d *dialer) startRebalancing(ctx context.Context, path handshake, manager *
 // closeProbe reports whether manager has signed the handshake of probe.
 func closeProbe(probe transport.Stream, manager *api.Manager) bool {
 	defer probe.Close()
-	peerKey := probe.PeerKey()
+	return isSignedBy(probe, manager)
+}
+
+func isSignedBy(stream transport.Stream, manager *api.Manager) bool {
+	peerKey := stream.PeerKey()
 	return bytes.Equal(peerKey[:], manager.SigningKey)
 }

@@ -74,8 +74,9 @@ const (
 	MaxTrunkOutage = 20 * time.Second
 	// A manager can name any address, so after MaxConcentrators failed dials a worker makes one in failedDialInterval.
 	failedDialInterval = 5 * time.Second
-	// A worker probes a concentrator after at least half of these times, which spreads the fleet over those that
-	// have returned. The first applies to a connection to a manager that has concentrators.
+	// A worker probes a concentrator after at least half of these times, which spreads the fleet over those that have returned.
+	// On a connection to a manager that has concentrators, the time is half of its age, between the first two.
+	minFallbackLifetime     = 4 * time.Second
 	maxFallbackLifetime     = 2 * time.Minute
 	maxConcentratedLifetime = time.Hour
 )

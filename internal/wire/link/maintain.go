@@ -69,6 +69,7 @@ func Maintain(ctx context.Context, config Config) {
 	}
 	for index := range dialers {
 		dialers[index].closeConnection()
+		dialers[index].concentrators.closeSuccessor()
 	}
 }
 
@@ -205,6 +206,7 @@ func (d *dialer) openStream(ctx context.Context, trust *certificate.Trust) (err 
 		manager := managers.Set().Managers[d.index]
 		if d.concentrators != nil && d.address != manager.Address {
 			// The concentrators belong to the manager that this one has replaced.
+			d.concentrators.closeSuccessor()
 			d.concentrators, d.outage = newConcentratorList(d.config.Channel, nil), outage{}
 		}
 		d.address, d.key = manager.Address, d.config.GetKey()

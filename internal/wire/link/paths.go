@@ -146,7 +146,9 @@ func (s *pathSearch) recordFailure(path handshake, err error) {
 
 // startNextPath does nothing once the manager's own address has been dialed.
 func (s *pathSearch) startNextPath(ctx context.Context) {
-	switch {
+	switch successor := s.concentrators.takeSuccessor(); {
+	case successor.stream != nil:
+		s.startHandshake(ctx, successor, func(context.Context) (transport.Stream, error) { return successor.stream, nil })
 	case s.hasDialedManager:
 	case !s.hasWaited && s.concentrators.canDial():
 		address := s.concentrators.takeUntried()

@@ -25,8 +25,8 @@ type concentratedManager struct {
 	linktest.Network
 	areSilent atomic.Bool
 	// streamAddresses receives the address at which each stream has been accepted.
-	streamAddresses chan string
-	silentDialCount atomic.Int32
+	streamAddresses                  chan string
+	silentDialCount, servedDialCount atomic.Int32
 }
 
 func (m *concentratedManager) Dial(ctx context.Context, address string, channel transport.Channel, key *certificate.PrivateKey) (transport.Stream, error) {
@@ -34,6 +34,9 @@ func (m *concentratedManager) Dial(ctx context.Context, address string, channel 
 		m.silentDialCount.Add(1)
 		<-ctx.Done()
 		return nil, ctx.Err()
+	}
+	if strings.HasPrefix(address, "concentrator") {
+		m.servedDialCount.Add(1)
 	}
 	return m.Network.Dial(ctx, address, channel, key)
 }
@@ -102,5 +105,19 @@ func TestWorkerForgetsTheConcentratorsOfAReplacedManager(t *testing.T) {
 		m.Listen(next.GetAddress(1), next.SigningKeys[1].Public(), func(stream transport.Stream) { _ = link.Accept(stream, next.Trust, func() error { return nil }) })
 		require.Equal(t, next.GetAddress(0), <-m.streamAddresses)
 		require.Zero(t, m.silentDialCount.Load())
+	})
+}
+
+func TestWorkerLeavesItsFallbackSoonAfterABriefOverload(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		epoch := linktest.NewEpoch(t)
+		m := startWorkerLink(t, epoch, true)
+		require.Equal(t, epoch.GetAddress(0), <-m.streamAddresses)
+		time.Sleep(10 * time.Second)
+		m.areSilent.Store(false)
+		returnedAt := time.Now()
+		require.Contains(t, <-m.streamAddresses, "concentrator")
+		require.Less(t, time.Since(returnedAt), 13*time.Second)
+		require.EqualValues(t, 1, m.servedDialCount.Load(), "handshakes with concentrators")
 	})
 }
