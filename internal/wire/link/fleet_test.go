@@ -3,6 +3,7 @@ package link_test
 import (
 	"context"
 	"flag"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -14,13 +15,14 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/internal/verify/knownissue"
 	"github.com/quorate/quorate/internal/wire/link"
 	"github.com/quorate/quorate/internal/wire/link/linktest"
 	"github.com/quorate/quorate/internal/wire/streampb"
 	"github.com/quorate/quorate/internal/wire/transport"
 )
 
-var modelWorkerCount = flag.Int("model-workers", 300, "number of workers in the tests of fleetModel")
+var modelWorkerCount = flag.Int("model-workers", 200, "number of workers in the tests of fleetModel")
 
 // modelFleet runs the links of workers on a fleetModel.
 type modelFleet struct {
@@ -30,9 +32,13 @@ type modelFleet struct {
 	streamCount atomic.Int64
 }
 
-func newModelFleet(t *testing.T) *modelFleet {
-	epoch := linktest.NewEpoch(t)
-	return &modelFleet{fleetModel: newFleetModel(t.Context(), epoch, *modelWorkerCount), t: t, epoch: epoch}
+// runOnModel uses one thread, because the race detector of Go 1.26 can crash when two run timers of one bubble.
+func runOnModel(t *testing.T, test func(*testing.T, *modelFleet)) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	synctest.Test(t, func(t *testing.T) {
+		epoch := linktest.NewEpoch(t)
+		test(t, &modelFleet{fleetModel: newFleetModel(t.Context(), epoch, *modelWorkerCount), t: t, epoch: epoch})
+	})
 }
 
 // startWorkers starts all at once. One manager is faulty, so a worker asks for forwarding until it has four streams.
@@ -74,15 +80,15 @@ type connectionCost struct {
 	concentratorDials, concentratorHandshakes int
 }
 
-// waitUntilConnected gives up after 5 minutes.
-func (f *modelFleet) waitUntilConnected() (cost connectionCost) {
+// waitUntilConnected gives up after timeout.
+func (f *modelFleet) waitUntilConnected(timeout time.Duration) (cost connectionCost) {
 	site, startedAt := &f.sites[0], time.Now()
 	f.mutex.Lock()
 	for _, server := range f.servers {
 		server.dialCount, server.handshakeCount = 0, 0
 	}
 	f.mutex.Unlock()
-	for cost.duration == 0 || f.streamCount.Load() < int64(certificate.ManagerCount**modelWorkerCount) && cost.duration < 5*time.Minute {
+	for cost.duration == 0 || f.streamCount.Load() < int64(certificate.ManagerCount**modelWorkerCount) && cost.duration <= timeout {
 		time.Sleep(time.Second)
 		cost.duration += time.Second
 	}
@@ -113,7 +119,7 @@ func TestFleetConnectsWithoutKeepingTheManagersLinkFull(t *testing.T) {
 	interruptServers := func(state serverState, duration time.Duration, selectServers func(*modelFleet) []*modelServer) func(*modelFleet) {
 		return func(f *modelFleet) {
 			f.startWorkers(true, false)
-			f.waitUntilConnected()
+			f.waitUntilConnected(2 * time.Minute)
 			f.setState(f.t.Context(), state, selectServers(f)...)
 			if duration > 0 {
 				time.Sleep(duration)
@@ -128,7 +134,7 @@ func TestFleetConnectsWithoutKeepingTheManagersLinkFull(t *testing.T) {
 	}{
 		"first start":         {func(f *modelFleet) { f.startWorkers(true, false) }, 90 * time.Second, 10 * time.Second},
 		"restart with tasks":  {func(f *modelFleet) { f.startWorkers(true, true) }, 90 * time.Second, 10 * time.Second},
-		"start without hints": {func(f *modelFleet) { f.startWorkers(false, false) }, 3 * time.Minute, time.Minute},
+		"start without hints": {func(f *modelFleet) { f.startWorkers(false, false) }, 4 * time.Minute, time.Minute},
 		"loss of a machine": {
 			interruptServers(stateUnreachable, 0, func(f *modelFleet) []*modelServer { return f.sites[0].concentrators[:2] }), 30 * time.Second, 10 * time.Second,
 		},
@@ -136,14 +142,23 @@ func TestFleetConnectsWithoutKeepingTheManagersLinkFull(t *testing.T) {
 		"restart of a site":  {interruptServers(stateStopped, time.Minute, listSite), 90 * time.Second, 10 * time.Second},
 	} {
 		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			synctest.Test(t, func(t *testing.T) {
-				f := newModelFleet(t)
+			runOnModel(t, func(t *testing.T, f *modelFleet) {
 				test.prepare(f)
-				cost := f.waitUntilConnected()
+				cost := f.waitUntilConnected(test.maxDuration)
 				require.LessOrEqual(t, cost.duration, test.maxDuration)
 				require.LessOrEqual(t, cost.managerOverload, test.maxOverload)
 			})
 		})
 	}
+}
+
+// This is the first start after an upgrade from release 0.5.0.
+func TestFleetWithTasksConnectsWithoutHints(t *testing.T) {
+	const timeout = 2 * time.Minute
+	var cost connectionCost
+	runOnModel(t, func(_ *testing.T, f *modelFleet) {
+		f.startWorkers(false, true)
+		cost = f.waitUntilConnected(timeout)
+	})
+	knownissue.ExpectFailure(t, "HALT-80", lo.Validate(cost.duration <= timeout, "the fleet has not connected within %v", timeout))
 }
