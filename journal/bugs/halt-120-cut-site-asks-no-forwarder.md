@@ -12,7 +12,12 @@ Found by an independent tester of the core (a model), in release 0.5.0.
 
 **Test.** `TestWorkerOfASiteThatIsCutFromTwoOthersAsksTheRemainingOneToForward`.
 
-**What remains.** Each such worker needs two forwarded connections, and a manager carries 1,024 and opens 40 a second. By calculation, a site with more than about
-100 workers does not get them all within the heartbeat timeout.
+**Larger sites.** Each such worker needs two forwarded connections. A manager carried 1,024 and opened 40 a second, so a site with more than about 100 workers did not get them all within the heartbeat timeout.
+It now carries 4,096 and opens 200 a second. While it refuses workers for that rate, it reports none that it hears until its lease has been missing for a minute. Its report is one of the three that an eviction needs there.
+`TestForwarderAdmitsTheWorkersOfALargeSite` and `TestForwardingBacklogPostponesOnlyTheTimeoutOfWorkersThatAreHeard` check those two parts, without a cluster.
 
-**Test of the remainder.** `TestForwarderAdmitsTheWorkersOfALargeSite` is expected to fail. It checks the admission alone, without a cluster.
+**Cost.** With 1,024 compromised workers' keys, a forwarder can be made to buffer 1.1 GiB instead of 272 MiB. Tasks that are placed on a waiting worker start up to a minute late.
+
+**What remains.** Beyond 2,047 workers, a site's workers get no connections, and are evicted if the cut lasts over a minute. `TestForwarderAdmitsTheWorkersOfAVeryLargeSite` is expected to fail. More connections would exceed
+the forwarder's rate of bytes, and soon the 10,000 that the target accepts. Postponing the evictions for good was rejected: only one manager hears those workers, so the missing lease has no second witness, and they would keep
+getting tasks that they cannot start. A fix needs forwarding between concentrators, or a rule that excludes such workers from placement.

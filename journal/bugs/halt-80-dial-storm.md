@@ -2,19 +2,20 @@
 
 Found by the lab on [separate machines](../hundred-thousand-agents.md), whose tunnels carry 60,000 to 80,000 packets a second.
 
-**Symptom.** About a tenth of the workers had connected after 150 s. The goal is all within 120 s.
+**Symptom.** About a tenth of the workers had connected after 150 s. The goal is all within 120 s. Two backoffs in release 0.5.0 helped, but
+[did not end the collapse](../where-the-time-goes.md#all-agents-start-at-once): the honest managers had 32 to 98% of their connections after 180 s.
 
-**Cause.** A worker that has just started knows no concentrator, and dials the manager. A handshake that timed out was retried within 1 s, so the link carried mostly handshakes that never finished.
+**Cause.** A worker that had just started knew no concentrator, and dialed the manager. After a timeout of the TCP connection it did so again within 1 s. It also asked forwarders every 4 s,
+and a worker without a lease asked every manager for a succession every 10 s.
 
-**Fix.** A handshake or a greeting that times out counts as overload. Until its first stream, a worker then backs off for 4 to 40 s. A refused TCP connection keeps the 1 s, and so does an unanswered one unless the previous dial showed overload.
+**Fix.** The concentrators' addresses are in the join token and in the worker's data directory. Timeouts begin a backoff, and so do failed attempts at the manager's own address and through forwarders. A worker
+asks a manager with concentrators less often for a succession. [Starting a fleet](../starting-a-fleet.md) has the design and the measurements.
 
-The first version went back to 1 s after every unanswered connection. Once the dials had filled a link, they therefore kept it full: in [one run](../where-the-time-goes.md#all-agents-start-at-once), a manager sent 15.5 million SYN cookies, and had 41% of its workers after 280 s.
+**Tests.** `TestFleetConnectsWithoutKeepingTheManagersLinkFull`, `TestWrongHintsDelayAWorkerOnlyBriefly`, `TestWorkerLeavesItsFallbackSoonAfterABriefOverload`, `TestRestartedAgentAndJoinTokenKnowTheConcentrators`,
+`TestJoinStoresTheConcentratorsOfItsToken` and `TestWorkerAsksAManagerWithConcentratorsLessOftenForASuccession`. `scripts/check-simultaneous-start` runs the real programs.
 
-**Tests.** `TestOnlyWorkersOfAnOverloadedServerBackOffBeyondASecond`, `TestWorkerThatHasHadAStreamRedialsWithinTheHeartbeatTimeout` and `TestHandshakeThatTimesOutCountsAsDropped`.
+**Cost.** Stored addresses that drop packets delay an agent's start by 5 s, and ones that accept a connection and then hang by 20 to 55 s. After a partition, an agent that has had neither tasks nor a stream can be in a backoff of
+up to 6 s, or 10 s without concentrators. If a manager returns from a long outage without its concentrators, its workers follow within 20 s instead of 1 s.
 
-**Cost.** An agent that starts while a manager is frozen returns to it up to 40 s after that has ended.
-
-**What remains.** The link of a manager that lacks CPU time as the dials begin still fills with TCP connection attempts. In three starts with the fix, whose worst manager lost 42 to 56% of its CPU time, the honest managers had 32 to 98% of their connections after 180 s,
-against 5 to 36% with the first version. Beside a faulty manager, a worker is down until it has reached all three others.
-
-**Test of the remainder.** `scripts/reproduce HALT-80` runs `simultaneous-start-fills-manager-link.py`, which is expected to fail. It models the link with a packet filter, and needs two to four idle cores. It showed the bug in five of seven runs on 0.5.0, so one pass proves nothing.
+**What remains.** An agent with tasks keeps its short backoffs, because a longer one could get it evicted ([HALT-122](halt-122-restarted-agent-backs-off.md)). If a whole fleet of those restarts without stored
+addresses, which happens only at the upgrade from 0.5.0, the model's link is still full after 5 minutes. `TestFleetWithTasksConnectsWithoutHints` is expected to fail. Joins also go to the managers themselves, and 100,000 at once were not tried.

@@ -21,7 +21,6 @@ type script struct {
 
 var knownIssues = []knownIssue{
 	{id: "TOOL-8", scripts: []script{{path: "operations/level1-raise-reruns-job.py", dependsOnTiming: true, oldCommit: release.Level1Commit}}},
-	{id: "HALT-80", scripts: []script{{path: "scale/simultaneous-start-fills-manager-link.py", dependsOnTiming: true}}},
 	{id: "NET-98", scripts: []script{{path: "containers/new-client-misses-stopped-agent.sh"}}},
 	{id: "CLIENT-75", scripts: []script{{path: "containers/port-handover-is-silent.sh"}}},
 	{id: "TASK-215", scripts: []script{{path: "containers/log-cache-ignores-limits.sh"}}},
