@@ -36,19 +36,10 @@ type loadRow struct {
 	releasing uint64
 	// stale is the mask of the workers whose entries in workerLoads.free are outdated.
 	stale uint64
-	// planeCount is at least the number of planes that are not zero.
-	planeCount int
-	// planes holds the numbers of assigned tasks.
-	planes [taskCountBits]uint64
+	// taskCounts holds the numbers of assigned tasks. It refers to inlinePlanes if that has room.
+	taskCounts   bitmap.Planes
+	inlinePlanes [5]uint64
 }
-
-// taskCountBits is enough for MaxWorkerTasks.
-const taskCountBits = 13
-
-// This fails to compile if it is not.
-const _ = uint(1<<taskCountBits - 1 - MaxWorkerTasks)
-
-func (r *loadRow) getPlanes() bitmap.Planes { return r.planes[:r.planeCount] }
 
 // freeResources is an immutable copy of Worker.Free for the workers of one word.
 type freeResources struct {
@@ -89,7 +80,7 @@ func (l *workerLoads) editRow(wordIndex uint32) *loadRow {
 	row := l.rows.Get(wordIndex)
 	if row == nil || row.owner != l.owner {
 		row = new(*cmp.Or(row, &loadRow{}))
-		row.owner = l.owner
+		row.owner, row.taskCounts = l.owner, append(row.inlinePlanes[:0], row.taskCounts...)
 		l.rows.Set(wordIndex, row)
 	}
 	return row
@@ -99,8 +90,8 @@ func (l *workerLoads) editRow(wordIndex uint32) *loadRow {
 func (l *workerLoads) updateLevel(wordIndex uint32, row *loadRow) {
 	level := uint16(math.MaxUint16)
 	if row.schedulable != 0 {
-		lowest, _ := row.getPlanes().SelectExtreme(row.schedulable, false)
-		level = uint16(lowest)
+		lowest, _ := row.taskCounts.SelectExtreme(row.schedulable, false)
+		level = uint16(min(lowest, math.MaxUint16))
 	}
 	if level != l.levels[wordIndex] {
 		l.levels[wordIndex] = level
@@ -111,8 +102,10 @@ func (l *workerLoads) updateLevel(wordIndex uint32, row *loadRow) {
 // PublishLoad records a worker's task count, and that its free resources have changed.
 func (l *workerLoads) PublishLoad(w *Worker) {
 	row, position := l.editRow(w.Index/bitmap.WordSize), w.Index%bitmap.WordSize
-	row.planeCount = max(row.planeCount, bits.Len32(w.AssignedCount))
-	row.getPlanes().Set(position, w.AssignedCount)
+	for len(row.taskCounts) < bits.Len32(w.AssignedCount) {
+		row.taskCounts = append(row.taskCounts, 0)
+	}
+	row.taskCounts.Set(position, w.AssignedCount)
 	row.stale |= 1 << position
 	l.updateLevel(w.Index/bitmap.WordSize, row)
 }
@@ -152,7 +145,7 @@ func (l *workerLoads) AppendReleasingWorkers(output bitmap.Set) bitmap.Set {
 
 // GetTaskCounts returns the numbers of assigned tasks of the workers in the bitmap word with wordIndex.
 func (l *workerLoads) GetTaskCounts(wordIndex uint32) bitmap.Planes {
-	return l.rows.Get(wordIndex).getPlanes()
+	return l.rows.Get(wordIndex).taskCounts
 }
 
 // PrefetchTaskCounts prepares GetTaskCounts.

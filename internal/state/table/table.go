@@ -109,9 +109,12 @@ func (t *Table[K, V]) Flush(hasher io.Writer) {
 func (t *Table[K, V]) listLastWrites() []int32 {
 	written, positions := t.written, make([]int32, len(t.written))
 	for index := range positions {
-		positions[index] = int32(len(written) - 1 - index)
+		positions[index] = int32(index)
 	}
-	slices.SortStableFunc(positions, func(left, right int32) int { return cmp.Compare(written[left].key, written[right].key) })
+	// The positions are distinct, so this is a total order.
+	slices.SortFunc(positions, func(left, right int32) int {
+		return cmp.Or(cmp.Compare(written[left].key, written[right].key), int(right-left))
+	})
 	return slices.CompactFunc(positions, func(left, right int32) bool { return written[left].key == written[right].key })
 }
 
