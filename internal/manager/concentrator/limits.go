@@ -31,11 +31,9 @@ const (
 	// larger one needs many packets in any case, and the reply must be able to overtake it.
 	maxCombinedUpdateBytes = 12 << 10
 	maxUpdateDelay         = 40 * time.Millisecond
-	// maxQueuedPolls bounds the polls that wait for a builder. Further ones wait for a round, at most one for each worker.
-	maxQueuedPolls = 1024
 	// replicaRetryInterval is the time between two rounds while the replica has no directory.
 	replicaRetryInterval = time.Second
-	// maxRoundPolls keeps a workerpb.ReplicaRequest within api.MaxMessageFields.
+	// maxRoundPolls keeps a workerpb.ReplicaRequest within api.MaxMessageFields. It also bounds the workers that wait for a builder.
 	maxRoundPolls = 1 << 14
 	// maxPollBytes is the size above which the manager decides on a poll.
 	maxPollBytes = 128 << 10

@@ -6,6 +6,7 @@ import (
 	"runtime"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -62,28 +63,37 @@ func (r *directoryReplica) takePoll(ctx context.Context, reader *directoryReader
 		reader.hasPolled = true
 		reader.sender.stream.Send(&workerpb.WorkerResponse{AcceptsPollsWithHeartbeats: true})
 	}
+	cost := pollTime + link.EstimateMaxDecodeTime(len(encoded)) + time.Duration(len(request.Queries))*queryTime
 	if !r.tryStartPoll(poll{reader, request}) && reader.waitingRequest.Swap(request) == nil {
 		r.mutex.Lock()
 		r.waitingReaders = append(r.waitingReaders, reader)
 		r.mutex.Unlock()
 		r.pollSignal.Notify()
 	}
-	cost := pollTime + link.EstimateMaxDecodeTime(len(encoded)) + time.Duration(len(request.Queries))*queryTime
 	_ = r.pollTime.ChargeAndWait(ctx, reader.sender.stream.PeerKey(), float64(cost))
 	return true
 }
 
-// tryStartPoll passes p to the builders if it needs no round, and they are not behind. It does not block.
+// tryStartPoll passes p to the builders if it needs no further round.
 func (r *directoryReplica) tryStartPoll(p poll) (isStarted bool) {
 	version, minHeight := r.version.Load(), p.request.MinHeight
 	if version == nil || !p.reader.isTracked.Load() || minHeight == 0 || minHeight > version.height || time.Since(version.receivedAt) > maxVersionAge {
 		return false
 	}
+	r.queuePoll(p, &p.reader.smallRequest, r.smallPolls)
+	return true
+}
+
+// queuePoll stores the request of p in slot, and adds its reader to queue unless it is there. It does not block.
+func (r *directoryReplica) queuePoll(p poll, slot *atomic.Pointer[workerpb.DirectoryRequest], queue chan<- *directoryReader) {
+	if slot.Swap(p.request) != nil {
+		return
+	}
 	select {
-	case r.smallPolls <- p:
-		return true
+	case queue <- p.reader:
 	default:
-		return false
+		r.droppedPolls.Inc()
+		slot.Store(nil)
 	}
 }
 
@@ -135,20 +145,6 @@ func (r *directoryReplica) takeWaitingPolls() (polls []poll) {
 	return polls
 }
 
-// dispatchPolls passes the polls that the manager permits to the builders. It blocks while those are behind.
-func (r *directoryReplica) dispatchPolls(ctx context.Context, polls []poll) {
-	for _, p := range polls {
-		if p.reader.networks.Load() == nil {
-			continue
-		}
-		select {
-		case r.smallPolls <- p:
-		case <-ctx.Done():
-			return
-		}
-	}
-}
-
 // startBuilders responds to small polls on up to half of the processors, and to large ones on as many, until ctx ends.
 func (r *directoryReplica) startBuilders(ctx context.Context, group *sync.WaitGroup) {
 	for range max(1, runtime.GOMAXPROCS(0)/2) {
@@ -171,15 +167,10 @@ func consumeQueue[T any](ctx context.Context, queue <-chan T, handle func(T)) {
 	}
 }
 
-func (r *directoryReplica) serveSmallPoll(p poll) {
-	if r.sendUpdate(p, maxSmallProofBytes) || p.reader.largeRequest.Swap(p.request) != nil {
-		return
-	}
-	select {
-	case r.largePolls <- p.reader:
-	default:
-		r.droppedPolls.Inc()
-		p.reader.largeRequest.Store(nil)
+func (r *directoryReplica) serveSmallPoll(reader *directoryReader) {
+	p := poll{reader, reader.smallRequest.Swap(nil)}
+	if r.scopes.deleteCurrentQueries(p.request); len(p.request.Queries) > 0 && !r.sendUpdate(p, maxSmallProofBytes) {
+		r.queuePoll(p, &reader.largeRequest, r.largePolls)
 	}
 }
 

@@ -12,8 +12,8 @@ import (
 // directoryReader is the state of one worker's stream at a replica. A newer poll replaces one that waits.
 type directoryReader struct {
 	sender updateSender
-	// waitingRequest waits for a round, and largeRequest for a builder of large updates.
-	waitingRequest, largeRequest atomic.Pointer[workerpb.DirectoryRequest]
+	// waitingRequest waits for a round, and the other two for a builder of small or of large updates.
+	waitingRequest, smallRequest, largeRequest atomic.Pointer[workerpb.DirectoryRequest]
 	// networks is nil while the worker may read nothing. It changes before the replica's version does.
 	networks atomic.Pointer[workerNetworks]
 	// isTracked is set while the manager's network changes keep networks current.
@@ -47,6 +47,10 @@ func (r *directoryReplica) applyNetworks(response *workerpb.ReplicaUpdate, reque
 	}
 	for index, reader := range requested {
 		permission := response.Readers[index]
+		// Two rounds in progress can have asked for one reader.
+		if reader.isTracked.Load() {
+			continue
+		}
 		if permission.NetworksDigest == 0 {
 			reader.networks.Store(nil)
 			continue

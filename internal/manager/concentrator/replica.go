@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -35,9 +36,9 @@ type directoryReplica struct {
 	// trackedReaders holds each reader with isTracked under its worker's index.
 	trackedReaders map[uint32]*directoryReader
 
-	smallPolls chan poll
-	// largePolls holds each reader with a largeRequest once.
-	largePolls chan *directoryReader
+	// smallPolls holds each reader with a smallRequest once, and largePolls each with a largeRequest.
+	smallPolls, largePolls chan *directoryReader
+	scopes                 *currentScopes
 }
 
 // directoryVersion is the directory of one block.
@@ -52,7 +53,7 @@ type directoryVersion struct {
 func newDirectoryReplica(resources *pollResources, logger *slog.Logger) *directoryReplica {
 	return &directoryReplica{
 		pollResources: resources, logger: logger, pollSignal: wait.NewSignal(), trackedReaders: map[uint32]*directoryReader{},
-		smallPolls: make(chan poll, maxQueuedPolls), largePolls: make(chan *directoryReader, maxRoundPolls),
+		smallPolls: make(chan *directoryReader, maxRoundPolls), largePolls: make(chan *directoryReader, maxRoundPolls), scopes: newCurrentScopes(),
 	}
 }
 
@@ -75,54 +76,86 @@ func (r *directoryReplica) run(ctx context.Context, link *trunk.Trunk, ownKey ce
 func (r *directoryReplica) runRounds(ctx context.Context, link *trunk.Trunk, ownKey certificate.PublicKey) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	receiver := &replicaReceiver{responses: make(chan *workerpb.ReplicaUpdate, 1), cancel: cancel}
+	receiver := &replicaReceiver{responses: make(chan *workerpb.ReplicaUpdate, streampb.MaxReplicaRequests), cancel: cancel}
 	stream, err := link.Open(ownKey, nil, receiver)
 	if err != nil {
 		return err
 	}
 	defer stream.Close()
-	for version := new(directoryVersion); ; {
-		startedAt, polls := time.Now(), r.takeWaitingPolls()
-		request, requested := newReplicaRequest(polls)
-		stream.Send(request)
+	// rounds holds those in progress, oldest first.
+	var rounds []round
+	for version, roundCount := new(directoryVersion), 1; ; {
+		for len(rounds) < roundCount {
+			rounds = append(rounds, startRound(stream, r.takeWaitingPolls()))
+		}
 		var response *workerpb.ReplicaUpdate
 		select {
 		case response = <-receiver.responses:
 		case <-ctx.Done():
 			return context.Cause(ctx)
 		}
+		finished := rounds[0]
+		rounds = slices.Delete(rounds, 0, 1)
 		if response.Header == nil {
 			r.version.Store(nil)
 			r.untrackReaders()
+		} else if version, err = r.finishRound(finished, version.root, response); err != nil {
+			return err
+		}
+		for index := range rounds {
+			rounds[index].polls = slices.DeleteFunc(rounds[index].polls, r.tryStartPoll)
+		}
+		switch roundCount = 1; {
+		case response.HasNetworkChanges:
+			// Such a manager sets the pace. With requests in advance, the pace does not depend on the round trip.
+			roundCount = streampb.MaxReplicaRequests
+		case len(rounds) > 0:
+		case response.Header == nil:
 			_ = wait.Sleep(ctx, replicaRetryInterval)
-			continue
-		}
-		if version, err = applyResponse(version.root, response, len(requested)); err != nil {
-			return err
-		}
-		if err = r.applyNetworks(response, requested); err != nil {
-			return err
-		}
-		r.version.Store(version)
-		// A manager that sends network changes sets the pace itself.
-		if r.dispatchPolls(ctx, polls); !response.HasNetworkChanges {
-			_ = wait.Sleep(ctx, streampb.ReplicaInterval-time.Since(startedAt))
-			if !r.pollSignal.Wait(ctx) {
-				return context.Cause(ctx)
-			}
+		default:
+			_ = wait.Sleep(ctx, streampb.ReplicaInterval-time.Since(finished.startedAt))
+			r.pollSignal.Wait(ctx)
 		}
 	}
 }
 
-// newReplicaRequest returns the request for the round of polls, and the readers whose networks it asks for.
-func newReplicaRequest(polls []poll) (_ *workerpb.ReplicaRequest, requested []*directoryReader) {
-	request := &workerpb.ReplicaRequest{AcceptsNetworkChanges: true}
+// round is one request to the manager.
+type round struct {
+	startedAt time.Time
+	// polls wait for the response, which has the networks of requested.
+	polls     []poll
+	requested []*directoryReader
+}
+
+func startRound(stream *trunk.Stream, polls []poll) round {
+	started, request := round{startedAt: time.Now(), polls: polls}, &workerpb.ReplicaRequest{AcceptsNetworkChanges: true}
 	for _, p := range polls {
-		if key := p.reader.sender.stream.PeerKey(); !p.reader.isTracked.Load() {
-			requested, request.Readers = append(requested, p.reader), append(request.Readers, &workerpb.ReplicaReader{WorkerKey: key[:]})
+		if !p.reader.isTracked.Load() {
+			key := p.reader.sender.stream.PeerKey()
+			started.requested, request.Readers = append(started.requested, p.reader), append(request.Readers, &workerpb.ReplicaReader{WorkerKey: key[:]})
 		}
 	}
-	return request, requested
+	stream.Send(request)
+	return started
+}
+
+// finishRound applies response to the directory previous, and passes the polls that the manager permits to the builders.
+func (r *directoryReplica) finishRound(finished round, previous *directory.Node, response *workerpb.ReplicaUpdate) (*directoryVersion, error) {
+	version, err := applyResponse(previous, response, len(finished.requested))
+	if err == nil {
+		err = r.applyNetworks(response, finished.requested)
+	}
+	if err != nil {
+		return nil, err
+	}
+	r.scopes.setDirectory(version.root)
+	r.version.Store(version)
+	for _, p := range finished.polls {
+		if p.reader.networks.Load() != nil {
+			r.queuePoll(p, &p.reader.smallRequest, r.smallPolls)
+		}
+	}
+	return version, nil
 }
 
 // applyResponse returns the version that follows the directory previous. The workers verify the certificate.

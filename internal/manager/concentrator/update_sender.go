@@ -16,10 +16,18 @@ import (
 // heartbeatPrefix starts a workerpb.WorkerRequest with a heartbeat, and a workerpb.WorkerResponse with its reply.
 var heartbeatPrefix = protowire.AppendTag(nil, 1, protowire.BytesType)
 
+// measureHeartbeat returns the length of the field with heartbeatPrefix that starts encoded. Without one, that is not positive.
+func measureHeartbeat(encoded []byte) (length int) {
+	if bytes.HasPrefix(encoded, heartbeatPrefix) {
+		_, _, length = protowire.ConsumeField(encoded)
+	}
+	return length
+}
+
 // splitHeartbeat divides an encoded workerpb.WorkerRequest that has a heartbeat and then a poll into one for each. For any
 // other, heartbeat is nil and remainder is encoded.
 func splitHeartbeat(encoded []byte) (heartbeat, remainder []byte) {
-	if _, _, length := protowire.ConsumeField(encoded); length > 0 && bytes.HasPrefix(encoded, heartbeatPrefix) && findPoll(encoded[length:]) != nil {
+	if length := measureHeartbeat(encoded); length > 0 && findPoll(encoded[length:]) != nil {
 		return encoded[:length], encoded[length:]
 	}
 	return nil, encoded
@@ -85,7 +93,7 @@ func (s *updateSender) tryDelay(update *builtUpdate) (isPending bool) {
 
 // forwardResponse sends a message of the manager.
 func (s *updateSender) forwardResponse(message *transport.Encoded) {
-	if bytes.HasPrefix(message.Data, heartbeatPrefix) && !message.IsBulk {
+	if length := measureHeartbeat(message.Data); length > 0 && length == len(message.Data) {
 		if update := s.takePending(); update != nil {
 			update.prefix = message.Data
 			s.stream.Send(update)

@@ -12,6 +12,7 @@ import (
 	"github.com/quorate/quorate/internal/async/panics"
 	"github.com/quorate/quorate/internal/manager/statestore"
 	"github.com/quorate/quorate/internal/wire/directory"
+	"github.com/quorate/quorate/internal/wire/streampb"
 	"github.com/quorate/quorate/internal/wire/transport"
 	"github.com/quorate/quorate/internal/wire/trunk"
 	"github.com/quorate/quorate/internal/wire/workerpb"
@@ -28,17 +29,27 @@ type replicaSource struct {
 	dispatcher *Dispatcher
 	stream     sender
 	epoch      uint64
-	requests   chan []byte
+	requests   chan replicaRequest
 	cancel     context.CancelFunc
 	// sentRoot is the directory that the replica has after the last response.
 	sentRoot *directory.Node
 	// sentSnapshot is that of the last response, or nil if that had no header or no network changes.
 	sentSnapshot *replicaSnapshot
+	// snapshotNumber is that of the last response, with or without a header.
+	snapshotNumber uint64
+	// readerIndexes has the workers whose networks a response has stated. The replica gets only their changes.
+	readerIndexes map[uint32]bool
+}
+
+// replicaRequest is an encoded workerpb.ReplicaRequest, with the number of the last snapshot before its arrival.
+type replicaRequest struct {
+	encoded        []byte
+	snapshotNumber uint64
 }
 
 // startReplicaSource serves stream on a goroutine of group, until it ends.
 func (d *Dispatcher) startReplicaSource(ctx context.Context, stream *trunk.Stream, epoch uint64, group *sync.WaitGroup) trunk.Handler {
-	s := &replicaSource{dispatcher: d, stream: stream, epoch: epoch, requests: make(chan []byte, 1)}
+	s := &replicaSource{dispatcher: d, stream: stream, epoch: epoch, requests: make(chan replicaRequest, streampb.MaxReplicaRequests), readerIndexes: map[uint32]bool{}}
 	if d.config.InterceptStream != nil {
 		s.stream = d.config.InterceptStream(stream)
 	}
@@ -50,8 +61,8 @@ func (d *Dispatcher) startReplicaSource(ctx context.Context, stream *trunk.Strea
 			select {
 			case <-ctx.Done():
 				return
-			case encoded := <-s.requests:
-				err = panics.Call(func() error { return s.serveRequest(ctx, encoded) })
+			case request := <-s.requests:
+				err = panics.Call(func() error { return s.serveRequest(ctx, request) })
 			}
 		}
 	})
@@ -61,7 +72,7 @@ func (d *Dispatcher) startReplicaSource(ctx context.Context, stream *trunk.Strea
 // HandleMessage implements trunk.Handler.
 func (s *replicaSource) HandleMessage(message transport.Encoded) {
 	select {
-	case s.requests <- bytes.Clone(message.Data):
+	case s.requests <- replicaRequest{bytes.Clone(message.Data), s.dispatcher.replicaSnapshots.getNumber()}:
 	default:
 		s.cancel()
 	}
@@ -70,16 +81,18 @@ func (s *replicaSource) HandleMessage(message transport.Encoded) {
 // HandleEnd implements trunk.Handler.
 func (s *replicaSource) HandleEnd(error) { s.cancel() }
 
-func (s *replicaSource) serveRequest(ctx context.Context, encoded []byte) (err error) {
+func (s *replicaSource) serveRequest(ctx context.Context, received replicaRequest) (err error) {
 	request := &workerpb.ReplicaRequest{}
-	if err = api.DecodeBounded(encoded, request); err != nil {
+	if err = api.DecodeBounded(received.encoded, request); err != nil {
 		return err
 	}
 	snapshot := &replicaSnapshot{committed: s.dispatcher.config.States.GetLatest()}
 	if request.AcceptsNetworkChanges {
-		if snapshot, err = s.dispatcher.replicaSnapshots.waitForNext(ctx, s.dispatcher.config.States); err != nil {
+		snapshot, err = s.dispatcher.replicaSnapshots.waitForNext(ctx, s.dispatcher.config.States, max(s.snapshotNumber, received.snapshotNumber))
+		if err != nil {
 			return err
 		}
+		s.snapshotNumber = snapshot.number
 	}
 	committed := snapshot.committed
 	root, _ := committed.State.Fleet().GetDirectory()
@@ -92,7 +105,7 @@ func (s *replicaSource) serveRequest(ctx context.Context, encoded []byte) (err e
 	if s.sentRoot, s.sentSnapshot = root, nil; request.AcceptsNetworkChanges {
 		s.sentSnapshot = snapshot
 	}
-	part := &workerpb.ReplicaUpdate{Diff: changes.diff, NetworkChanges: changes.networkChanges}
+	part := &workerpb.ReplicaUpdate{Diff: changes.diff, NetworkChanges: directory.FilterNetworkChanges(changes.networkChanges, s.readerIndexes)}
 	for ; len(part.Diff) > maxReplicaPartBytes; part.Diff = part.Diff[maxReplicaPartBytes:] {
 		s.sendPart(&workerpb.ReplicaUpdate{Diff: part.Diff[:maxReplicaPartBytes]})
 	}
@@ -103,6 +116,8 @@ func (s *replicaSource) serveRequest(ctx context.Context, encoded []byte) (err e
 	for _, reader := range request.Readers {
 		if completeReader(reader, committed); !request.AcceptsNetworkChanges {
 			reader.Networks = slices.Compact(reader.Networks)
+		} else if reader.NetworksDigest != 0 {
+			s.readerIndexes[reader.WorkerIndex] = true
 		}
 		part.Readers = append(part.Readers, reader)
 		if readerBytes += reader.SizeVT(); readerBytes > maxReplicaPartBytes {

@@ -33,21 +33,38 @@ type replicaSnapshot struct {
 // replicaChanges holds the fields Diff and NetworkChanges of a workerpb.ReplicaUpdate.
 type replicaChanges struct{ diff, networkChanges []byte }
 
-// waitForNext returns a snapshot that is newer than the call, within streampb.ReplicaInterval.
-func (r *replicaSnapshots) waitForNext(ctx context.Context, states *statestore.Store) (*replicaSnapshot, error) {
-	r.mutex.Lock()
-	previousNumber, dueAt := r.number, r.takenAt.Add(streampb.ReplicaInterval)
-	r.mutex.Unlock()
-	if err := wait.Sleep(ctx, time.Until(dueAt)); err != nil {
-		return nil, err
-	}
+// getNumber returns that of the latest snapshot.
+func (r *replicaSnapshots) getNumber() uint64 {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if r.number == previousNumber || r.latest == nil {
+	return r.number
+}
+
+// waitForNext returns the latest snapshot once its number is above previousNumber, which takes at most streampb.ReplicaInterval.
+func (r *replicaSnapshots) waitForNext(ctx context.Context, states *statestore.Store, previousNumber uint64) (*replicaSnapshot, error) {
+	for {
+		snapshot, delay := r.takeIfDue(states, previousNumber)
+		if snapshot != nil {
+			return snapshot, nil
+		}
+		if err := wait.Sleep(ctx, delay); err != nil {
+			return nil, err
+		}
+	}
+}
+
+// takeIfDue returns the result of waitForNext, or nil and the time until the next snapshot.
+func (r *replicaSnapshots) takeIfDue(states *statestore.Store, previousNumber uint64) (_ *replicaSnapshot, delay time.Duration) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if delay = streampb.ReplicaInterval - time.Since(r.takenAt); delay <= 0 {
 		r.number, r.takenAt = r.number+1, time.Now()
 		r.latest = &replicaSnapshot{committed: states.GetLatest(), number: r.number}
 	}
-	return r.latest, nil
+	if r.number > previousNumber {
+		return r.latest, delay
+	}
+	return nil, delay
 }
 
 // releaseLatest keeps an old state from staying in memory after the last source has ended.

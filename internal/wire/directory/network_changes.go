@@ -7,8 +7,8 @@ import (
 	"github.com/quorate/quorate/internal/wire/workerpb"
 )
 
-// AppendNetworkChange appends workerIndex, and change after its length. All concentrators of a manager get the same list of
-// changes, and each decodes only those of its own workers.
+// AppendNetworkChange appends workerIndex, and change after its length. A manager encodes the changes of all workers once, and
+// each of its concentrators gets a result of FilterNetworkChanges.
 func AppendNetworkChange(buffer []byte, workerIndex uint32, change *workerpb.NetworkChange) []byte {
 	buffer = binary.AppendUvarint(binary.AppendUvarint(buffer, uint64(workerIndex)), uint64(change.SizeVT()))
 	return api.AppendEncoded(buffer, change)
@@ -24,4 +24,15 @@ func VisitNetworkChanges(encoded []byte, visit func(workerIndex uint32, change [
 		}
 	}
 	return reader.err
+}
+
+// FilterNetworkChanges returns the changes of the workers with workerIndexes, from a result of AppendNetworkChange.
+func FilterNetworkChanges(encoded []byte, workerIndexes map[uint32]bool) (filtered []byte) {
+	_ = VisitNetworkChanges(encoded, func(workerIndex uint32, change []byte) error {
+		if workerIndexes[workerIndex] {
+			filtered = appendField(binary.AppendUvarint(filtered, uint64(workerIndex)), change)
+		}
+		return nil
+	})
+	return filtered
 }

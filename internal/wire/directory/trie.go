@@ -112,12 +112,17 @@ func (n *Node) visitLeaves(yield func(*Node) bool) bool {
 
 // Set returns a trie in which key has value and nested, or is absent if both are nil. It returns n if that changes nothing.
 func (n *Node) Set(key string, value []byte, nested *Node) *Node {
+	return n.setLeaf(key, value, nested, false)
+}
+
+// setLeaf is Set. With isExclusive, no other trie has an unsealed branch of n, so it overwrites those instead of copying them.
+func (n *Node) setLeaf(key string, value []byte, nested *Node, isExclusive bool) *Node {
 	target := computePath(key)
 	closest := n.findClosest(&target)
 	isPresent := closest != nil && closest.Key == key
 	if value == nil && nested == nil {
 		if isPresent {
-			return n.replaceLeaf(&target, pathBits, nil)
+			return n.replaceLeaf(&target, pathBits, nil, isExclusive)
 		}
 		return n
 	}
@@ -129,19 +134,23 @@ func (n *Node) Set(key string, value []byte, nested *Node) *Node {
 	case closest == nil:
 		return leaf
 	case isPresent:
-		return n.replaceLeaf(&target, pathBits, leaf)
+		return n.replaceLeaf(&target, pathBits, leaf, isExclusive)
 	}
-	return n.replaceLeaf(&target, target.findFirstDifference(computePath(closest.Key)), leaf)
+	return n.replaceLeaf(&target, target.findFirstDifference(computePath(closest.Key)), leaf, isExclusive)
 }
 
 // replaceLeaf adds leaf under a new branch at bit or, if bit is pathBits, replaces the leaf at target. leaf may then be nil.
-func (n *Node) replaceLeaf(target *path, bit uint8, leaf *Node) *Node {
+func (n *Node) replaceLeaf(target *path, bit uint8, leaf *Node, isExclusive bool) *Node {
 	sibling, child := n, leaf
 	if n.kind == kindBranch && n.bit < bit {
 		side := target.getSide(n.bit)
-		sibling, child = n.children[side^1], n.children[side].replaceLeaf(target, bit, leaf)
+		sibling, child = n.children[side^1], n.children[side].replaceLeaf(target, bit, leaf, isExclusive)
 		if bit = n.bit; child == nil {
 			return sibling
+		}
+		if isExclusive && !n.isSealed {
+			n.children[side], n.leafCount = child, sibling.leafCount+child.leafCount
+			return n
 		}
 	} else if bit == pathBits {
 		return leaf

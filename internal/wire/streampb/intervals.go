@@ -2,6 +2,9 @@ package streampb
 
 import "time"
 
+// MaxReplicaRequests is the number of a concentrator's requests for the directory that may await their responses.
+const MaxReplicaRequests = 4
+
 // Intervals on which workers and managers both rely.
 const (
 	// HeartbeatInterval is the time between a worker's heartbeats.

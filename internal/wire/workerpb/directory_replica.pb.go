@@ -223,7 +223,7 @@ type ReplicaUpdate struct {
 	IsLast  bool             `protobuf:"varint,3,opt,name=is_last,json=isLast,proto3" json:"is_last,omitempty"`
 	// In the last part: the update for a worker, without proofs. It is absent while the manager has no directory to serve.
 	Header *DirectoryUpdate `protobuf:"bytes,4,opt,name=header,proto3" json:"header,omitempty"`
-	// The parts together hold the changes of all workers since the previous response, if that had a header: see
+	// The parts together hold the changes of the readers of earlier responses since the previous one, if that had a header: see
 	// directory.AppendNetworkChange. The readers of this response include them already.
 	NetworkChanges []byte `protobuf:"bytes,5,opt,name=network_changes,json=networkChanges,proto3" json:"network_changes,omitempty"`
 	// In the last part: network_changes is complete. Otherwise the concentrator asks for the networks with each poll.

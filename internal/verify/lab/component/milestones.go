@@ -5,6 +5,8 @@ import (
 	"slices"
 	"sync"
 
+	"google.golang.org/protobuf/encoding/protowire"
+
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/manager"
@@ -115,6 +117,9 @@ type updateRecorder struct {
 
 // recordUpdate ignores a message without an assignment update.
 func (r *updateRecorder) recordUpdate(encoded []byte) {
+	if !hasAssignmentUpdate(encoded) {
+		return
+	}
 	now, response := clock.Now(), &workerpb.WorkerResponse{}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
@@ -125,5 +130,17 @@ func (r *updateRecorder) recordUpdate(encoded []byte) {
 		milestone := r.template
 		milestone.Height = checkpoint.Height
 		r.process.recordMilestone(now, milestone)
+	}
+}
+
+// hasAssignmentUpdate reports whether an encoded workerpb.WorkerResponse has one, whole or as a delta. It decodes no field.
+func hasAssignmentUpdate(encoded []byte) bool {
+	const updateFieldNumber, deltaFieldNumber = 2, 6
+	for {
+		number, _, length := protowire.ConsumeField(encoded)
+		if length < 0 || number == updateFieldNumber || number == deltaFieldNumber {
+			return length > 0
+		}
+		encoded = encoded[length:]
 	}
 }

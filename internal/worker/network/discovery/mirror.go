@@ -60,6 +60,8 @@ type Mirror struct {
 	// newest is the highest position that the worker has verified.
 	newest    guard.Position
 	refreshes []pendingRefresh
+	// hasLargeUpdates is set if the last update had at least minLargeUpdateBytes.
+	hasLargeUpdates bool
 	// sparePathBuffer belongs to no subscription.
 	sparePathBuffer directory.PathBuffer
 	// loadedClusterID and loadedPosition describe the file that Load has read.
@@ -103,6 +105,9 @@ const (
 	maxRequestBytes   = 64 << 10
 	// reservedAbsentBytes is the part of a full request for the names that do not exist, such as those of other domains.
 	reservedAbsentBytes = maxRequestBytes / 4
+	// Up to maxUnorderedQueries always fit. A manager omits no proof from an update with less than minLargeUpdateBytes.
+	maxUnorderedQueries = 64
+	minLargeUpdateBytes = 64 << 10
 )
 
 // CreateRequest returns the request for all changes, with its queries in random order, and those of nonexistent names last. Beyond the limits it holds a
@@ -111,7 +116,7 @@ func (m *Mirror) CreateRequest() *workerpb.DirectoryRequest {
 	queries := make([]workerpb.DirectoryQuery, min(len(m.subscriptions), maxRequestQueries))
 	var absentQueries []*workerpb.DirectoryQuery
 	request := &workerpb.DirectoryRequest{AcceptsTaskOwners: true, MinHeight: m.newest.Height, Queries: make([]*workerpb.DirectoryQuery, 0, len(queries))}
-	for index, selection := range OrderFairly(lo.Keys(m.subscriptions), mutable.Shuffle)[:len(queries)] {
+	for index, selection := range m.orderSelections()[:len(queries)] {
 		held, query := m.subscriptions[selection], &queries[index]
 		query.Scope, query.Name = selection.Scope, selection.Name
 		if held.root != nil {
@@ -134,6 +139,18 @@ func (m *Mirror) CreateRequest() *workerpb.DirectoryRequest {
 	absentQueries, _ = limitQueries(absentQueries, maxRequestBytes-byteCount)
 	request.Queries = append(request.Queries[:len(otherQueries)], absentQueries...)
 	return request
+}
+
+// orderSelections returns the selections in a random order, which is fair if the request or its response may reach a limit.
+func (m *Mirror) orderSelections() []directory.Selection {
+	selections, needsFairOrder := make([]directory.Selection, 0, len(m.subscriptions)), m.hasLargeUpdates || len(m.subscriptions) > maxUnorderedQueries
+	for selection, held := range m.subscriptions {
+		selections, needsFairOrder = append(selections, selection), needsFairOrder || held.root == nil || held.needsWholeProof
+	}
+	if needsFairOrder {
+		return OrderFairly(selections, mutable.Shuffle)
+	}
+	return selections
 }
 
 // limitQueries returns the longest prefix of queries that has at most maxBytes, and its size.
@@ -166,6 +183,7 @@ func (m *Mirror) AcceptUpdate(update *workerpb.DirectoryUpdate, managers *certif
 	if m.newest.IsBefore(position) {
 		m.newest = position
 	}
+	m.hasLargeUpdates = update.SizeVT() >= minLargeUpdateBytes
 	// taskNames is nil until a proof has no subscription.
 	var taskNames TaskNames
 	var referenceError error
