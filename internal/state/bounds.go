@@ -222,7 +222,8 @@ func checkQuotas(before, after *State, request *request) error {
 	replacesTasks := slices.ContainsFunc(operations, func(operation *api.Operation) bool {
 		return startsTasks(operation) && operation.GetScaleService() == nil
 	})
-	requested := measureRequestedReservations(before, after, operations)
+	quota := after.getQuota(operator)
+	requested := measureRequestedReservations(before, after, operations, makeQuotaRecord(operator.ServicePrefix, &quota))
 	findExcess := func(prefix string, quota *usage) (resource int, amount int64) {
 		previous, next := before.measureUsage(prefix, writesSecrets), after.measureUsage(prefix, writesSecrets)
 		postponedCount := measurePostponedStops(before, after, prefix)[store.ResourceStoppingTasks]
@@ -243,7 +244,6 @@ func checkQuotas(before, after *State, request *request) error {
 		}
 		return 0, 0
 	}
-	quota := after.getQuota(operator)
 	if resource, amount := findExcess(operator.ServicePrefix, &quota); amount > 0 {
 		return rejection.New(code, "the names that start with %q would have %d %s, and the quota of operator %q is %d%s",
 			operator.ServicePrefix, amount, resourceNames[resource], operator.Name, max(quota[resource], 0), after.explainQuota(resource, quota[resource]))

@@ -12,13 +12,6 @@ import (
 	"github.com/quorate/quorate/internal/wire/statepb"
 )
 
-func TestQuotaCountsTheStoppingTasksOfTheSameCommand(t *testing.T) {
-	c := newClusterAtQuota(t, nil)
-	c.executeBlock(nil, c.openSession("shop").buildCommand(buildScale("shop-web", 0), buildEditedDeploy("shop-next", 4, setCPUMillis(100))))
-	taskCount := c.state.getStore().Workers.Get(0).Tasks.Len()
-	knownissue.ExpectFailure(t, "SEC-65", lo.Validate(taskCount <= 4, "%d tasks reserve resources under a quota that allows 4", taskCount))
-}
-
 func TestWorkerThatReturnedDuringAnOutageKeepsItsTasks(t *testing.T) {
 	c := newCluster(t)
 	c.applyOperations(buildAddWorker("w0"), buildAddWorker("w1"), buildDeploy("web", 2))

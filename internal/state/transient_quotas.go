@@ -4,11 +4,21 @@ import (
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/internal/state/rejection"
 	"github.com/quorate/quorate/internal/state/store"
+	"github.com/quorate/quorate/internal/wire/statepb"
 )
 
+// makeQuotaRecord returns the part of quota that limits the reservations of the names with prefix, or nil if it limits none.
+func makeQuotaRecord(prefix string, quota *usage) *statepb.QuotaRecord {
+	cpuMillis, memoryMiB, gpus := quota[store.ResourceCPUMillis], quota[store.ResourceMemoryMiB], quota[store.ResourceGPUs]
+	if cpuMillis == 0 && memoryMiB == 0 && gpus == 0 {
+		return nil
+	}
+	return &statepb.QuotaRecord{Prefix: prefix, CpuMillis: cpuMillis, MemoryMib: memoryMiB, Gpus: gpus}
+}
+
 // measureRequestedReservations updates the footprint of each service in which operations start tasks, so that no operation has
-// to. The result is positive for each resource of which they may reserve more. They have led from before to after.
-func measureRequestedReservations(before, after *State, operations []*api.Operation) (requested store.Usage) {
+// to, and binds those starts by quota. The result is positive for each resource of which they may reserve more. They have led from before to after.
+func measureRequestedReservations(before, after *State, operations []*api.Operation, quota *statepb.QuotaRecord) (requested store.Usage) {
 	if after.IsBelowLevel6() {
 		return requested
 	}
@@ -25,6 +35,9 @@ func measureRequestedReservations(before, after *State, operations []*api.Operat
 			if next := st.LookUpService(name); next != nil {
 				next = st.RefreshFootprint(next)
 				store.AddRequestedReservation(&requested, before.getStore().LookUpService(name), next, operation.GetScaleService() == nil)
+				if quota != nil && next.ReservesResources() {
+					after.orchestrator.BindByQuota(next, quota)
+				}
 			}
 		}
 	}

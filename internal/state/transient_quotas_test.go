@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/internal/wire/statepb"
 )
 
 // newClusterAtQuota has the operator shop, whose quota of CPU the four running replicas of shop-web use up.
@@ -77,4 +78,47 @@ func TestReplicaQuotaCountsTheTasksOfPostponedScaleDowns(t *testing.T) {
 		c.expectResult("shop", codeApplied, "", buildScale(name, 0))
 	}
 	c.expectResult("shop", codeQuota, "4 stopping tasks", buildDeploy("shop-c", 2))
+}
+
+func TestQuotaCountsTheStoppingTasksOfTheSameCommand(t *testing.T) {
+	for _, isGlobal := range []bool{false, true} {
+		c, next := newClusterAtQuota(t, nil), buildEditedDeploy("shop-next", 4, setCPUMillis(100))
+		if spec := next.GetDeployService().Spec; isGlobal {
+			spec.Global, spec.Replicas = true, nil
+		}
+		c.expectResult("shop", codeApplied, "", buildScale("shop-web", 0), next)
+		c.advanceTime(5000)
+		c.state = reloadState(t, c.state)
+		require.Equal(t, 4, c.state.getStore().Workers.Get(0).Tasks.Len(), "tasks that reserve resources")
+		service := c.getService("shop-next")
+		require.True(t, service.AwaitsStoppingTasks)
+		require.Contains(t, service.PendingReason, "use up the quota")
+
+		c.settleTasks()
+		c.advanceTime(500)
+		c.settleTasks()
+		require.Equal(t, service.DesiredTasks, c.getService("shop-next").RunningTasks)
+		require.Nil(t, c.state.getStore().LookUpService("shop-next").Quota)
+	}
+}
+
+func TestStartFirstUpdateWaitsForItsStoppingTasksAtTheQuota(t *testing.T) {
+	c := newClusterAtQuota(t, nil)
+	c.expectResult("shop", codeApplied, "", buildScale("shop-web", 3))
+	c.settleTasks()
+	c.expectResult("shop", codeApplied, "", buildEditedDeploy("shop-web", 3, func(spec *api.ServiceSpec) {
+		spec.Task.Image, spec.Task.CpuMillis, spec.Update = "next", 100, &api.UpdatePolicy{StartFirst: true, ProgressDeadlineMs: 2000}
+	}))
+	for range 20 {
+		for _, id := range c.listTaskIDs(0) {
+			c.reportStatusUpdate(&statepb.TaskStatusUpdate{TaskId: id, Started: true, Healthy: true}, 0, 1, 2)
+		}
+		c.advanceTime(1000)
+		require.Equal(t, 4, c.state.getStore().Workers.Get(0).Tasks.Len(), "tasks that reserve resources")
+	}
+	for range 30 {
+		c.settleTasks()
+		c.advanceTime(500)
+	}
+	require.Equal(t, api.RolloutState_ROLLOUT_STATE_COMPLETED, c.getService("shop-web").RolloutState)
 }

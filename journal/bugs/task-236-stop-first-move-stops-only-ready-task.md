@@ -10,6 +10,8 @@ With `--max-disruptions` at the replica count, a drain stopped all replicas at o
 **Fix.** `Store.FindStopObstacle` now decides every stop that the cluster chooses. From feature level 6, a move that stops first leaves the last ready task alone while another replica
 can become ready without a command. It asks when the move begins, and again when the replacement is prepared. Preemption spares the unready replacement of such a move, as it does that of a restart.
 
+The [workload histories](../workload-histories.md) then found the same stop when an update took the slot of a task on a draining worker. That now needs room in the update's parallelism.
+
 **Cost.** A drain waits for as long as all other replicas of such a service are in a crash loop, and the worker's message says so. A service with one replica moves as before.
 
 **Tests.** `TestStopFirstDrainKeepsTheOnlyReadyTaskUntilAnotherIsReady`, `TestStopFirstRebalancePassesOverTheOnlyReadyTask` and `TestStopFirstDrainOfAllReplicasKeepsOneReady`.

@@ -6,9 +6,12 @@
 
 **Cause.** The default target is the newest revision that has succeeded, and nothing recorded that a rollback had left it.
 
-**Fix.** From feature level 6, a revision records that a rollback has made it. A rollback that follows it must name its revision, unless the default target has the tasks that
-the first one restored. Going one release further back instead would be a guess, and wrong for a retry.
+**Fix.** From feature level 6, a revision records that a rollback has made it. A rollback that follows it must name its revision if the first has undone a spec that had succeeded.
+Going one release further back instead would be a guess, and wrong for a retry.
+
+The [workload histories](../workload-histories.md) then showed that a deploy between the two rollbacks brought the bug back, if the first one's revision had not proved itself by then. The default
+target now passes over every release that a later rollback has left.
 
 **Cost.** Docker's `service rollback` alternates between two specs. A script that relies on that needs `--to-revision`, which the rejection states.
 
-**Test.** `TestSecondRollbackDoesNotReturnToTheUndoneRelease`.
+**Tests.** `TestSecondRollbackDoesNotReturnToTheUndoneRelease` and `TestRollbackPassesOverAReleaseThatAnEarlierRollbackHasUndone`.

@@ -18,7 +18,7 @@ type replicaController struct {
 
 // fillSlots places the tasks of vacant slots and of missing replicas.
 func (c *replicaController) fillSlots(s *store.Service) {
-	if !c.work.hasBudget() {
+	if !c.work.hasBudget() || c.tasks.awaitsQuota(s) {
 		return
 	}
 	if c.rules.awaitsGlobalScan(s) {

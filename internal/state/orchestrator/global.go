@@ -159,7 +159,7 @@ func (c *replicaController) toggleOrDeferGlobalSlot(s *store.Service, w *store.W
 }
 
 func (c *replicaController) fillGlobalSlots(s *store.Service) {
-	for c.work.hasBudget() {
+	for c.work.hasBudget() && !c.tasks.awaitsQuota(s) {
 		number, vacant := s.FindFirstSlot(store.PhaseVacant)
 		if vacant == nil {
 			return
@@ -170,6 +170,10 @@ func (c *replicaController) fillGlobalSlots(s *store.Service) {
 }
 
 func (c *replicaController) placeGlobalSlot(s *store.Service, number uint32, next store.Slot) {
+	if c.tasks.awaitsQuota(s) {
+		c.store.WriteSlot(s, number, next.Vacate(store.DeferCause(next.Cause)))
+		return
+	}
 	if c.rollouts.holdBesidePredecessor(s, number, &next) {
 		return
 	}

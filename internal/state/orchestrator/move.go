@@ -73,7 +73,7 @@ func (c *replicaController) wakeDisplacedTasks(s *store.Service) {
 // advanceRebalance visits the slots in order, and moves each task for which a strictly better worker exists.
 // It pauses after a turn that moved tasks, and ends after a pass that moved none.
 func (c *replicaController) advanceRebalance(s *store.Service) {
-	if s.Scan.Cause == nil || s.Rollout.IsActive() && !s.Rollout.AwaitsOperator() || c.store.ClockMs < s.Scan.ResumeClockMs {
+	if s.Scan.Cause == nil || s.Rollout.IsActive() && !s.Rollout.AwaitsOperator() || c.store.ClockMs < s.Scan.ResumeClockMs || c.tasks.awaitsQuota(s) {
 		return
 	}
 	for canMove(s) && c.work.hasBudget() {

@@ -4,6 +4,7 @@ import (
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/internal/state/rejection"
 	"github.com/quorate/quorate/internal/state/store"
+	"github.com/quorate/quorate/internal/wire/statepb"
 )
 
 func (o *Orchestrator) checkReplicaQuota(name string, existing *store.Service, replicas uint32) error {
@@ -46,4 +47,29 @@ func (o *Orchestrator) checkSpecQuota(existing *store.Service, next *api.Service
 		return rejection.New(code, "the specs and revisions of all services would exceed the quota of %d MiB", store.MaxTotalSpecBytes>>20)
 	}
 	return nil
+}
+
+// BindByQuota makes the tasks that a command has requested for s wait while stopping tasks exceed quota.
+func (o *Orchestrator) BindByQuota(s *store.Service, quota *statepb.QuotaRecord) {
+	o.store.EditService(s.GetIndex()).Quota = quota
+}
+
+// awaitsQuota is Store.AwaitsQuota during a block.
+func (c *taskController) awaitsQuota(s *store.Service) bool {
+	if s.Quota == nil {
+		return false
+	}
+	c.store.Block.Cost += slotReadCost
+	c.store.UpdateFootprint(s, false)
+	return c.store.AwaitsQuota(s)
+}
+
+// finishQuotaTurn ends a turn of s, which has a quota. No exit of another service's task queues s, so it polls while it waits.
+func (o *Orchestrator) finishQuotaTurn(s *store.Service) {
+	switch {
+	case o.tasks.awaitsQuota(s):
+		o.postponeTurn(s)
+	case s.GetMissingCount() == 0 && len(s.Config.Retained) == 0 && !s.Rollout.IsActive() && s.Scan.Cause == nil && !s.Job.GetStatus().GetLastRun().IsActive():
+		s.Quota = nil
+	}
 }

@@ -123,7 +123,9 @@ func (o *Orchestrator) reconcileService(s *store.Service, limit int) (finished b
 	o.tasks.updateOfflineRestarts(s)
 	o.volumes.finishTurn(s)
 	if finished = o.work.hasBudget(); finished {
-		o.store.Queues.SetTimer(s, o.computeWakeTime(s))
+		if o.store.Queues.SetTimer(s, o.computeWakeTime(s)); s.Quota != nil {
+			o.finishQuotaTurn(s)
+		}
 	}
 	o.work.chargeVolumeReads()
 	o.store.Block.Cost += serviceVisitCost + o.store.Block.SearchCost

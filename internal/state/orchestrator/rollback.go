@@ -57,14 +57,15 @@ func (o *Orchestrator) RollbackService(
 	return s.Version, nil
 }
 
-// checkRepeatedRollback rejects a rollback without a revision that follows another, unless target has the tasks that the other has
-// restored. The default target is then usually the release that was undone, and the operator may mean a retry, or an earlier release.
+// checkRepeatedRollback rejects a rollback without a revision that follows another, if that has undone a spec that had succeeded, or if
+// target is another release. The operator may then mean a retry, the undone spec, or an earlier one.
 func checkRepeatedRollback(s *store.Service, operation *api.RollbackService, target *api.Revision) error {
-	current := s.Config.Revisions[len(s.Config.Revisions)-1]
-	if operation.GetRevision() != 0 || !current.GetIsRollback() || spec.ServiceEqualsExceptSecretVersions(target.GetSpec(), current.GetSpec()) {
+	current, undone := s.Config.Revisions[len(s.Config.Revisions)-1], s.Config.Revisions[len(s.Config.Revisions)-2]
+	if operation.GetRevision() != 0 || !current.GetIsRollback() {
 		return nil
 	}
-	if target.GetRevision() != current.GetRevision()-1 && !store.ReplacesTasks(target.GetSpec(), current.GetSpec()) {
+	hasUndoneSuccess := undone.GetOutcome() == api.RevisionOutcome_REVISION_OUTCOME_SUCCEEDED && !spec.ServiceEqualsExceptSecretVersions(undone.GetSpec(), current.GetSpec())
+	if !hasUndoneSuccess && store.IsSameRelease(target.GetSpec(), current.GetSpec()) {
 		return nil
 	}
 	return rejection.New(api.ResultCode_RESULT_CODE_CONFLICT,

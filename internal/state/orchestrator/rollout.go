@@ -29,7 +29,7 @@ func (c *rolloutController) advanceRollout(s *store.Service) {
 	if c.work.hasBudget() && s.IsRolloutSuspended() && c.canResumeRollout(s) {
 		c.revisions.resumeRollout(s, nil)
 	}
-	if s.Rollout.IsActive() && c.work.hasBudget() {
+	if s.Rollout.IsActive() && c.work.hasBudget() && (s.Rollout.Stage == store.StageMonitoring && !awaitsReadiness(c.store, s) || !c.tasks.awaitsQuota(s)) {
 		c.rules.advanceActiveRollout(s)
 	}
 }

@@ -24,6 +24,9 @@ func (q *Reader) describeService(s *store.Service) *api.ServiceInfo {
 	if !q.store.IsBelowLevel6() {
 		info.ExcessReplicas, info.AwaitsStatus = s.CountExcessSlots(), q.store.IsAwaitingStatus()
 	}
+	if count := q.store.CountReplicasAwaitingQuota(s); count > 0 {
+		info.PendingTasks, info.AwaitsStoppingTasks = count, true
+	}
 	info.JobStatus = s.Job.GetStatus()
 	info.RolloutState, info.RolloutMessage = s.DescribeRollout()
 	if !s.IsGlobal() {

@@ -196,7 +196,7 @@ func (records *ServiceRecords) Fill(s *Service) *statepb.ServiceRecord {
 		FailureEventSeverity: uint32(s.FailureEvent.Severity), FailureEventExpiryClockMs: s.FailureEvent.ExpiryClockMs,
 		CreationCommandId: s.CreationCommandID, PredecessorServiceId: s.PredecessorServiceID, InterruptedReplicas: s.InterruptedReplicas,
 		AddressIndex: s.addressIndex, CountChange: s.CountChange, PreemptionClockMs: s.PreemptionClockMs, LacksVictims: s.LacksVictims,
-		HasRestoredWork: s.HasRestoredWork,
+		HasRestoredWork: s.HasRestoredWork, Quota: s.Quota,
 	}
 	for _, step := range s.Resizes {
 		records.service.Resizes = append(records.service.Resizes, &statepb.ResizeRecord{Target: step.Target, Cause: step.Cause})
@@ -213,6 +213,7 @@ func (st *Store) LoadServiceRecord(s *Service, record *statepb.ServiceRecord) {
 	s.CountChange, s.Job, s.RemovedReplicas = record.GetCountChange(), record.GetJob(), record.GetRemovedReplicas()
 	s.PreemptionClockMs, s.LacksVictims, s.addressIndex = record.GetPreemptionClockMs(), record.GetLacksVictims(), record.AddressIndex
 	s.OfflineRestartCursor, s.RegionLosses, s.HasRestoredWork = record.GetOfflineRestartCursor(), record.GetRegionLosses(), record.GetHasRestoredWork()
+	s.Quota = record.GetQuota()
 	s.FailureEvent = FailureEvent{Severity: FailureSeverity(record.GetFailureEventSeverity()), ExpiryClockMs: record.GetFailureEventExpiryClockMs()}
 	for _, step := range record.GetResizes() {
 		s.Resizes = append(s.Resizes, Resize{Target: step.GetTarget(), Cause: step.GetCause()})

@@ -1,7 +1,6 @@
 package store
 
 import (
-	"cmp"
 	"iter"
 	"slices"
 
@@ -276,8 +275,24 @@ func (s *Service) GetGlobalSlotRevision(sl *Slot, w *Worker) *ParsedRevision {
 	return s.Config.GetRunRevision()
 }
 
+// IsSameRelease reports whether two specs have the same tasks and placement rules, apart from the versions of their secrets.
+func IsSameRelease(a, b *api.ServiceSpec) bool {
+	return !ReplacesTasks(a, b) || spec.EqualsExceptSecretVersions(a.GetTask(), b.GetTask()) && RestrictsEqually(a, b)
+}
+
+// isUndone reports whether a later rollback has left the release of r for another.
+func (c *ServiceConfig) isUndone(r *api.Revision) bool {
+	for index, rollback := range c.Revisions {
+		if rollback.GetIsRollback() && index > 0 && rollback.GetRevision() > r.GetRevision() &&
+			IsSameRelease(c.Revisions[index-1].GetSpec(), r.GetSpec()) && !IsSameRelease(rollback.GetSpec(), r.GetSpec()) {
+			return true
+		}
+	}
+	return false
+}
+
 // FindRollbackTarget returns the earlier revision with number or, for 0, the newest one that succeeded. If none did,
-// it returns the newest one that has not failed.
+// it returns the newest one that has not failed. For 0, it passes over those that a rollback has undone.
 func (s *Service) FindRollbackTarget(number uint64) (*api.Revision, error) {
 	const notFound = api.ResultCode_RESULT_CODE_NOT_FOUND
 	earlier, oldest := s.Config.Revisions[:len(s.Config.Revisions)-1], s.Config.Revisions[0].GetRevision()
@@ -295,6 +310,9 @@ func (s *Service) FindRollbackTarget(number uint64) (*api.Revision, error) {
 	}
 	var unproven *api.Revision
 	for _, candidate := range slices.Backward(earlier) {
+		if s.Config.isUndone(candidate) {
+			continue
+		}
 		if candidate.GetOutcome() == api.RevisionOutcome_REVISION_OUTCOME_SUCCEEDED {
 			return candidate, nil
 		}
@@ -307,8 +325,15 @@ func (s *Service) FindRollbackTarget(number uint64) (*api.Revision, error) {
 			unproven = candidate
 		}
 	}
-	if target := cmp.Or(s.Config.Fallback, unproven); target != nil {
-		return target, nil
+	if fallback := s.Config.Fallback; fallback != nil && !s.Config.isUndone(fallback) {
+		return fallback, nil
+	}
+	if unproven != nil {
+		return unproven, nil
+	}
+	if slices.ContainsFunc(earlier, s.Config.isUndone) {
+		return nil, rejection.New(notFound, "every earlier revision of service %q (%d to %d) has failed or was rolled back; name a revision to restore it anyway",
+			s.GetName(), oldest, s.Config.Number-1)
 	}
 	return nil, rejection.New(notFound, "every earlier revision of service %q (%d to %d) has failed; name a revision to restore it anyway",
 		s.GetName(), oldest, s.Config.Number-1)

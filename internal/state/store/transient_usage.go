@@ -4,6 +4,7 @@ import "github.com/quorate/quorate/internal/state/spec"
 
 // A service reserves more than its replicas do while a replacement starts first, and while tasks are stopping. A command that
 // asks for second tasks raises the Usage. Stopping tasks are apart from it, because a command that stops tasks must always apply.
+// The tasks that such a command starts wait instead, while AwaitsQuota holds.
 
 // measureRebalanceSurge returns the number of second tasks that the rebalance of s may start if s has replicaCount replicas.
 func measureRebalanceSurge(s *Service, replicaCount uint32) uint32 {
@@ -83,4 +84,35 @@ func (st *Store) RefreshFootprint(s *Service) *Service {
 		st.UpdateFootprint(s, false)
 	}
 	return s
+}
+
+// AwaitsQuota reports whether s starts no task, because the stopping tasks in the scope of s.Quota keep a resource that it reserves
+// above that quota. The footprint of s must be current.
+func (st *Store) AwaitsQuota(s *Service) bool {
+	if s.Quota == nil {
+		return false
+	}
+	sum := st.getUsageSum(s.Quota.Prefix)
+	// A task of s that started now would not wait for the stopping ones that measureStoppingExcess leaves out.
+	sum.stopping.add(s.footprint.stopping, -1)
+	sum.stopping.add(s.stoppingReservation, 1)
+	sum.stopping.add(sum.excess, 1)
+	used, own := st.GetUsage(s.Quota.Prefix), &s.footprint
+	isExceeded := func(demand uint32, used, stopping, quota int64) bool { return demand > 0 && stopping > 0 && quota != 0 && used+stopping > quota }
+	return isExceeded(own.cpuMillis, used[ResourceCPUMillis], sum.stopping.cpuMillis, s.Quota.CpuMillis) ||
+		isExceeded(own.memoryMiB, used[ResourceMemoryMiB], sum.stopping.memoryMiB, s.Quota.MemoryMib) ||
+		isExceeded(own.gpus, used[ResourceGPUs], sum.stopping.gpus, s.Quota.Gpus)
+}
+
+// CountReplicasAwaitingQuota returns the number of replicas of s without a task if AwaitsQuota holds, and otherwise 0.
+func (st *Store) CountReplicasAwaitingQuota(s *Service) uint32 {
+	if !st.AwaitsQuota(s) {
+		return 0
+	}
+	return s.GetMissingCount() + s.PhaseCounts[PhaseVacant] + s.PhaseCounts[PhaseUnplaced]
+}
+
+// ReservesResources reports whether a spec that s may run reserves CPU, memory or GPUs.
+func (s *Service) ReservesResources() bool {
+	return s.Config.footprint.cpuMillis > 0 || s.Config.footprint.memoryMiB > 0 || s.Config.footprint.gpus > 0
 }

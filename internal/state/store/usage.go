@@ -55,7 +55,7 @@ type specFootprint struct {
 type footprint struct {
 	specFootprint
 	replicas, stoppingTasks uint32
-	// rebalanceSurge is the number of slots that a rebalance may give a second task.
+	// rebalanceSurge is the number of slots that a rebalance may give a second task, and of the second tasks that maxSurge omits.
 	rebalanceSurge uint32
 	// excessTasks is the result of countExcessTasks.
 	excessTasks      uint32
@@ -167,6 +167,8 @@ func (st *Store) UpdateFootprint(s *Service, isDeleted bool) {
 			next.replicas = max(s.Replicas, *s.FallbackReplicas)
 		}
 		next.rebalanceSurge, next.stopping = measureRebalanceSurge(s, s.Replicas), measureStoppingExcess(s, &next)
+		// secondTaskCount has subtracted the lost tasks that are stopping, which are not among the assigned ones.
+		next.rebalanceSurge += uint32(max(secondTaskCount+int(s.Tasks.LostStopping)-int(next.maxSurge), 0))
 		next.excessTasks = countExcessTasks(s, next.replicas)
 	}
 	if next == s.footprint {

@@ -2,7 +2,7 @@ package main
 
 import "slices"
 
-var plantedBugs = slices.Concat(consensusBugs, leadershipBugs, resourceBugs, recoveryBugs, dataBugs, volumeBugs, outageBugs, jobBugs, snapshotBugs, panicBugs, verificationBugs)
+var plantedBugs = slices.Concat(consensusBugs, leadershipBugs, resourceBugs, recoveryBugs, dataBugs, volumeBugs, outageBugs, jobBugs, workloadBugs, snapshotBugs, panicBugs, verificationBugs)
 
 var verificationBugs = []plantedBug{
 	// Certificates.

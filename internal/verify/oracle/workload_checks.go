@@ -152,7 +152,7 @@ func (w *workloadWorld) checkStops(service, before *api.ServiceInfo, stopped []*
 func (w *workloadWorld) recordStopFeatures(t *workloadTask) {
 	switch step := w.stepsByCommand[string(t.info.Cause.GetCommandId())]; {
 	case t.isPreempted():
-		w.features[featurePreemption] = true
+		w.features[featurePreemption], t.isDisplaced = true, true
 	case t.info.Cause.GetKind() == api.CauseKind_CAUSE_KIND_WORKER_DOWN || t.info.State == api.TaskState_TASK_STATE_LOST && w.isReplaced(t):
 		w.features[featureEviction] = true
 	case step == "drain":
@@ -230,7 +230,7 @@ func (w *workloadWorld) sumReservations(isCounted func(*workloadTask) bool) (cpu
 }
 
 // checkReservations requires the tasks to fit their workers, and those of the team to fit its quota. The quota does not cover the
-// task that a drain or an eviction replaces.
+// task that a drain, an eviction or a preemption stops.
 func (w *workloadWorld) checkReservations() {
 	for _, a := range w.agents {
 		if used := w.sumReservations(func(t *workloadTask) bool { return t.agent == a && t.hasProcess() }); used > w.profile.capacityMillis {

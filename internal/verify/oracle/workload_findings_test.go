@@ -11,6 +11,7 @@ func TestWorkloadsThatHaveShownBugs(t *testing.T) {
 	for name, seed := range map[string]uint64{
 		"update of a task on a draining worker":               5985,
 		"update and scale-up beside a drain":                  11131,
+		"task restart beside a lost task that is stopping":    581,
 		"activation of a worker after a run's start deadline": 15878,
 	} {
 		require.Nil(t, GenerateHistory(seed, WithWorkloads).Run(NewStatistics()), name)

@@ -220,6 +220,10 @@ func (w *workloadWorld) readTasks() (stopped []*workloadTask) {
 	}
 	for _, t := range w.listTasks(func(*workloadTask) bool { return true }) {
 		info := infos[t.id]
+		if info == nil && w.cluster.state.Fleet().HasTask(t.id) {
+			// The query omits the tasks of a removed service.
+			info = &api.TaskInfo{Assigned: isAssigned(w.cluster.assignments[string(t.agent.key)], t.id)}
+		}
 		if t.info.GetAssigned() && info != nil && !info.Assigned {
 			w.logLine("  %v is stopped: %v of %q", t, info.Cause.GetKind(), w.stepsByCommand[string(info.Cause.GetCommandId())])
 			stopped = append(stopped, t)

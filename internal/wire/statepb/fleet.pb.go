@@ -2027,8 +2027,10 @@ type ServiceRecord struct {
 	RemovedReplicas []uint32 `protobuf:"varint,211,rep,packed,name=removed_replicas,json=removedReplicas,proto3" json:"removed_replicas,omitempty"`
 	// The backup of a restore had the current work of this global job, so each new slot fails. From feature level 6.
 	HasRestoredWork bool `protobuf:"varint,212,opt,name=has_restored_work,json=hasRestoredWork,proto3" json:"has_restored_work,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Set while the service has tasks to start for a key with a quota of reservations. From feature level 6.
+	Quota         *QuotaRecord `protobuf:"bytes,213,opt,name=quota,proto3" json:"quota,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ServiceRecord) Reset() {
@@ -2264,6 +2266,82 @@ func (x *ServiceRecord) GetHasRestoredWork() bool {
 	return false
 }
 
+func (x *ServiceRecord) GetQuota() *QuotaRecord {
+	if x != nil {
+		return x.Quota
+	}
+	return nil
+}
+
+// QuotaRecord is the quota of a key for the names with a prefix. 0 means none, and -1 allows nothing.
+type QuotaRecord struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Prefix        string                 `protobuf:"bytes,1,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	CpuMillis     int64                  `protobuf:"zigzag64,2,opt,name=cpu_millis,json=cpuMillis,proto3" json:"cpu_millis,omitempty"`
+	MemoryMib     int64                  `protobuf:"zigzag64,3,opt,name=memory_mib,json=memoryMib,proto3" json:"memory_mib,omitempty"`
+	Gpus          int64                  `protobuf:"zigzag64,4,opt,name=gpus,proto3" json:"gpus,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *QuotaRecord) Reset() {
+	*x = QuotaRecord{}
+	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *QuotaRecord) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*QuotaRecord) ProtoMessage() {}
+
+func (x *QuotaRecord) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use QuotaRecord.ProtoReflect.Descriptor instead.
+func (*QuotaRecord) Descriptor() ([]byte, []int) {
+	return file_internal_wire_statepb_fleet_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *QuotaRecord) GetPrefix() string {
+	if x != nil {
+		return x.Prefix
+	}
+	return ""
+}
+
+func (x *QuotaRecord) GetCpuMillis() int64 {
+	if x != nil {
+		return x.CpuMillis
+	}
+	return 0
+}
+
+func (x *QuotaRecord) GetMemoryMib() int64 {
+	if x != nil {
+		return x.MemoryMib
+	}
+	return 0
+}
+
+func (x *QuotaRecord) GetGpus() int64 {
+	if x != nil {
+		return x.Gpus
+	}
+	return 0
+}
+
 // TaskIDList is a list that a comparable struct can refer to.
 type TaskIDList struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2274,7 +2352,7 @@ type TaskIDList struct {
 
 func (x *TaskIDList) Reset() {
 	*x = TaskIDList{}
-	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[16]
+	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2286,7 +2364,7 @@ func (x *TaskIDList) String() string {
 func (*TaskIDList) ProtoMessage() {}
 
 func (x *TaskIDList) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[16]
+	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2299,7 +2377,7 @@ func (x *TaskIDList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TaskIDList.ProtoReflect.Descriptor instead.
 func (*TaskIDList) Descriptor() ([]byte, []int) {
-	return file_internal_wire_statepb_fleet_proto_rawDescGZIP(), []int{16}
+	return file_internal_wire_statepb_fleet_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *TaskIDList) GetIds() []uint64 {
@@ -2329,7 +2407,7 @@ type JobRecord struct {
 
 func (x *JobRecord) Reset() {
 	*x = JobRecord{}
-	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[17]
+	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2341,7 +2419,7 @@ func (x *JobRecord) String() string {
 func (*JobRecord) ProtoMessage() {}
 
 func (x *JobRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[17]
+	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2354,7 +2432,7 @@ func (x *JobRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JobRecord.ProtoReflect.Descriptor instead.
 func (*JobRecord) Descriptor() ([]byte, []int) {
-	return file_internal_wire_statepb_fleet_proto_rawDescGZIP(), []int{17}
+	return file_internal_wire_statepb_fleet_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *JobRecord) GetStatus() *api.JobStatus {
@@ -2411,7 +2489,7 @@ type CountChangeRecord struct {
 
 func (x *CountChangeRecord) Reset() {
 	*x = CountChangeRecord{}
-	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[18]
+	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2423,7 +2501,7 @@ func (x *CountChangeRecord) String() string {
 func (*CountChangeRecord) ProtoMessage() {}
 
 func (x *CountChangeRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[18]
+	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2436,7 +2514,7 @@ func (x *CountChangeRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CountChangeRecord.ProtoReflect.Descriptor instead.
 func (*CountChangeRecord) Descriptor() ([]byte, []int) {
-	return file_internal_wire_statepb_fleet_proto_rawDescGZIP(), []int{18}
+	return file_internal_wire_statepb_fleet_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *CountChangeRecord) GetPreviousReplicas() uint32 {
@@ -2466,7 +2544,7 @@ type RegionLossList struct {
 
 func (x *RegionLossList) Reset() {
 	*x = RegionLossList{}
-	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[19]
+	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2478,7 +2556,7 @@ func (x *RegionLossList) String() string {
 func (*RegionLossList) ProtoMessage() {}
 
 func (x *RegionLossList) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[19]
+	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2491,7 +2569,7 @@ func (x *RegionLossList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegionLossList.ProtoReflect.Descriptor instead.
 func (*RegionLossList) Descriptor() ([]byte, []int) {
-	return file_internal_wire_statepb_fleet_proto_rawDescGZIP(), []int{19}
+	return file_internal_wire_statepb_fleet_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *RegionLossList) GetEntries() []*RegionLoss {
@@ -2523,7 +2601,7 @@ type RegionLoss struct {
 
 func (x *RegionLoss) Reset() {
 	*x = RegionLoss{}
-	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[20]
+	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2535,7 +2613,7 @@ func (x *RegionLoss) String() string {
 func (*RegionLoss) ProtoMessage() {}
 
 func (x *RegionLoss) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[20]
+	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2548,7 +2626,7 @@ func (x *RegionLoss) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegionLoss.ProtoReflect.Descriptor instead.
 func (*RegionLoss) Descriptor() ([]byte, []int) {
-	return file_internal_wire_statepb_fleet_proto_rawDescGZIP(), []int{20}
+	return file_internal_wire_statepb_fleet_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *RegionLoss) GetRegion() string {
@@ -2590,7 +2668,7 @@ type ResizeRecord struct {
 
 func (x *ResizeRecord) Reset() {
 	*x = ResizeRecord{}
-	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[21]
+	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2602,7 +2680,7 @@ func (x *ResizeRecord) String() string {
 func (*ResizeRecord) ProtoMessage() {}
 
 func (x *ResizeRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[21]
+	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2615,7 +2693,7 @@ func (x *ResizeRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResizeRecord.ProtoReflect.Descriptor instead.
 func (*ResizeRecord) Descriptor() ([]byte, []int) {
-	return file_internal_wire_statepb_fleet_proto_rawDescGZIP(), []int{21}
+	return file_internal_wire_statepb_fleet_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ResizeRecord) GetTarget() uint32 {
@@ -2662,7 +2740,7 @@ type RolloutRecord struct {
 
 func (x *RolloutRecord) Reset() {
 	*x = RolloutRecord{}
-	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[22]
+	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2674,7 +2752,7 @@ func (x *RolloutRecord) String() string {
 func (*RolloutRecord) ProtoMessage() {}
 
 func (x *RolloutRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[22]
+	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2687,7 +2765,7 @@ func (x *RolloutRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RolloutRecord.ProtoReflect.Descriptor instead.
 func (*RolloutRecord) Descriptor() ([]byte, []int) {
-	return file_internal_wire_statepb_fleet_proto_rawDescGZIP(), []int{22}
+	return file_internal_wire_statepb_fleet_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *RolloutRecord) GetNumber() uint32 {
@@ -2823,7 +2901,7 @@ type ScanRecord struct {
 
 func (x *ScanRecord) Reset() {
 	*x = ScanRecord{}
-	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[23]
+	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2835,7 +2913,7 @@ func (x *ScanRecord) String() string {
 func (*ScanRecord) ProtoMessage() {}
 
 func (x *ScanRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[23]
+	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2848,7 +2926,7 @@ func (x *ScanRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanRecord.ProtoReflect.Descriptor instead.
 func (*ScanRecord) Descriptor() ([]byte, []int) {
-	return file_internal_wire_statepb_fleet_proto_rawDescGZIP(), []int{23}
+	return file_internal_wire_statepb_fleet_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ScanRecord) GetCause() *api.Cause {
@@ -2906,7 +2984,7 @@ type ServiceHistoryRecord struct {
 
 func (x *ServiceHistoryRecord) Reset() {
 	*x = ServiceHistoryRecord{}
-	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[24]
+	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2918,7 +2996,7 @@ func (x *ServiceHistoryRecord) String() string {
 func (*ServiceHistoryRecord) ProtoMessage() {}
 
 func (x *ServiceHistoryRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[24]
+	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2931,7 +3009,7 @@ func (x *ServiceHistoryRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceHistoryRecord.ProtoReflect.Descriptor instead.
 func (*ServiceHistoryRecord) Descriptor() ([]byte, []int) {
-	return file_internal_wire_statepb_fleet_proto_rawDescGZIP(), []int{24}
+	return file_internal_wire_statepb_fleet_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ServiceHistoryRecord) GetRevisions() []*api.Revision {
@@ -3196,7 +3274,7 @@ const file_internal_wire_statepb_fleet_proto_rawDesc = "" +
 	"\x11consecutive_exits\x18\x04 \x01(\rR\x10consecutiveExits\x12!\n" +
 	"\fexit_rollout\x18\x05 \x01(\rR\vexitRollout\x12\x16\n" +
 	"\x06failed\x18\x06 \x01(\bR\x06failed\x12%\n" +
-	"\x0efailed_workers\x18\a \x03(\rR\rfailedWorkers\"\x97\n" +
+	"\x0efailed_workers\x18\a \x03(\rR\rfailedWorkers\"\xc7\n" +
 	"\n" +
 	"\rServiceRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
@@ -3228,9 +3306,17 @@ const file_internal_wire_statepb_fleet_proto_rawDesc = "" +
 	"\x03job\x18\xd2\x01 \x01(\v2\x15.quorate.v1.JobRecordR\x03job\x12)\n" +
 	"\raddress_index\x18\xa0\x01 \x01(\rH\x01R\faddressIndex\x88\x01\x01\x12*\n" +
 	"\x10removed_replicas\x18\xd3\x01 \x03(\rR\x0fremovedReplicas\x12+\n" +
-	"\x11has_restored_work\x18\xd4\x01 \x01(\bR\x0fhasRestoredWorkB\x14\n" +
+	"\x11has_restored_work\x18\xd4\x01 \x01(\bR\x0fhasRestoredWork\x12.\n" +
+	"\x05quota\x18\xd5\x01 \x01(\v2\x17.quorate.v1.QuotaRecordR\x05quotaB\x14\n" +
 	"\x12_fallback_replicasB\x10\n" +
-	"\x0e_address_index\"\x1e\n" +
+	"\x0e_address_index\"w\n" +
+	"\vQuotaRecord\x12\x16\n" +
+	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12\x1d\n" +
+	"\n" +
+	"cpu_millis\x18\x02 \x01(\x12R\tcpuMillis\x12\x1d\n" +
+	"\n" +
+	"memory_mib\x18\x03 \x01(\x12R\tmemoryMib\x12\x12\n" +
+	"\x04gpus\x18\x04 \x01(\x12R\x04gpus\"\x1e\n" +
 	"\n" +
 	"TaskIDList\x12\x10\n" +
 	"\x03ids\x18\x01 \x03(\x06R\x03ids\"\x8f\x02\n" +
@@ -3303,7 +3389,7 @@ func file_internal_wire_statepb_fleet_proto_rawDescGZIP() []byte {
 	return file_internal_wire_statepb_fleet_proto_rawDescData
 }
 
-var file_internal_wire_statepb_fleet_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_internal_wire_statepb_fleet_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_internal_wire_statepb_fleet_proto_goTypes = []any{
 	(*FleetRecord)(nil),            // 0: quorate.v1.FleetRecord
 	(*PreemptionRecord)(nil),       // 1: quorate.v1.PreemptionRecord
@@ -3321,82 +3407,84 @@ var file_internal_wire_statepb_fleet_proto_goTypes = []any{
 	(*VolumeLocationRecord)(nil),   // 13: quorate.v1.VolumeLocationRecord
 	(*RestartRecord)(nil),          // 14: quorate.v1.RestartRecord
 	(*ServiceRecord)(nil),          // 15: quorate.v1.ServiceRecord
-	(*TaskIDList)(nil),             // 16: quorate.v1.TaskIDList
-	(*JobRecord)(nil),              // 17: quorate.v1.JobRecord
-	(*CountChangeRecord)(nil),      // 18: quorate.v1.CountChangeRecord
-	(*RegionLossList)(nil),         // 19: quorate.v1.RegionLossList
-	(*RegionLoss)(nil),             // 20: quorate.v1.RegionLoss
-	(*ResizeRecord)(nil),           // 21: quorate.v1.ResizeRecord
-	(*RolloutRecord)(nil),          // 22: quorate.v1.RolloutRecord
-	(*ScanRecord)(nil),             // 23: quorate.v1.ScanRecord
-	(*ServiceHistoryRecord)(nil),   // 24: quorate.v1.ServiceHistoryRecord
-	(*api.NetworkSettings)(nil),    // 25: quorate.v1.NetworkSettings
-	(*VolumeFleetRecord)(nil),      // 26: quorate.v1.VolumeFleetRecord
-	(*api.OrchestrationPause)(nil), // 27: quorate.v1.OrchestrationPause
-	(*api.WorkerSpec)(nil),         // 28: quorate.v1.WorkerSpec
-	(api.Availability)(0),          // 29: quorate.v1.Availability
-	(*api.Cause)(nil),              // 30: quorate.v1.Cause
-	(*api.WorkerTunnel)(nil),       // 31: quorate.v1.WorkerTunnel
-	(*api.WorkerProblem)(nil),      // 32: quorate.v1.WorkerProblem
-	(*api.VolumeStoreStatus)(nil),  // 33: quorate.v1.VolumeStoreStatus
-	(*InventoryUsage)(nil),         // 34: quorate.v1.InventoryUsage
-	(*api.RestartPolicy)(nil),      // 35: quorate.v1.RestartPolicy
-	(*TaskMountRecord)(nil),        // 36: quorate.v1.TaskMountRecord
-	(*api.JobStatus)(nil),          // 37: quorate.v1.JobStatus
-	(api.RolloutState)(0),          // 38: quorate.v1.RolloutState
-	(*api.Revision)(nil),           // 39: quorate.v1.Revision
-	(*api.TaskInfo)(nil),           // 40: quorate.v1.TaskInfo
+	(*QuotaRecord)(nil),            // 16: quorate.v1.QuotaRecord
+	(*TaskIDList)(nil),             // 17: quorate.v1.TaskIDList
+	(*JobRecord)(nil),              // 18: quorate.v1.JobRecord
+	(*CountChangeRecord)(nil),      // 19: quorate.v1.CountChangeRecord
+	(*RegionLossList)(nil),         // 20: quorate.v1.RegionLossList
+	(*RegionLoss)(nil),             // 21: quorate.v1.RegionLoss
+	(*ResizeRecord)(nil),           // 22: quorate.v1.ResizeRecord
+	(*RolloutRecord)(nil),          // 23: quorate.v1.RolloutRecord
+	(*ScanRecord)(nil),             // 24: quorate.v1.ScanRecord
+	(*ServiceHistoryRecord)(nil),   // 25: quorate.v1.ServiceHistoryRecord
+	(*api.NetworkSettings)(nil),    // 26: quorate.v1.NetworkSettings
+	(*VolumeFleetRecord)(nil),      // 27: quorate.v1.VolumeFleetRecord
+	(*api.OrchestrationPause)(nil), // 28: quorate.v1.OrchestrationPause
+	(*api.WorkerSpec)(nil),         // 29: quorate.v1.WorkerSpec
+	(api.Availability)(0),          // 30: quorate.v1.Availability
+	(*api.Cause)(nil),              // 31: quorate.v1.Cause
+	(*api.WorkerTunnel)(nil),       // 32: quorate.v1.WorkerTunnel
+	(*api.WorkerProblem)(nil),      // 33: quorate.v1.WorkerProblem
+	(*api.VolumeStoreStatus)(nil),  // 34: quorate.v1.VolumeStoreStatus
+	(*InventoryUsage)(nil),         // 35: quorate.v1.InventoryUsage
+	(*api.RestartPolicy)(nil),      // 36: quorate.v1.RestartPolicy
+	(*TaskMountRecord)(nil),        // 37: quorate.v1.TaskMountRecord
+	(*api.JobStatus)(nil),          // 38: quorate.v1.JobStatus
+	(api.RolloutState)(0),          // 39: quorate.v1.RolloutState
+	(*api.Revision)(nil),           // 40: quorate.v1.Revision
+	(*api.TaskInfo)(nil),           // 41: quorate.v1.TaskInfo
 }
 var file_internal_wire_statepb_fleet_proto_depIdxs = []int32{
 	4,  // 0: quorate.v1.FleetRecord.peer_scan:type_name -> quorate.v1.PeerScanRecord
-	25, // 1: quorate.v1.FleetRecord.network:type_name -> quorate.v1.NetworkSettings
-	26, // 2: quorate.v1.FleetRecord.volumes:type_name -> quorate.v1.VolumeFleetRecord
+	26, // 1: quorate.v1.FleetRecord.network:type_name -> quorate.v1.NetworkSettings
+	27, // 2: quorate.v1.FleetRecord.volumes:type_name -> quorate.v1.VolumeFleetRecord
 	1,  // 3: quorate.v1.FleetRecord.preemption:type_name -> quorate.v1.PreemptionRecord
-	27, // 4: quorate.v1.FleetRecord.pause:type_name -> quorate.v1.OrchestrationPause
+	28, // 4: quorate.v1.FleetRecord.pause:type_name -> quorate.v1.OrchestrationPause
 	2,  // 5: quorate.v1.PreemptionRecord.claims:type_name -> quorate.v1.PreemptionClaim
 	3,  // 6: quorate.v1.PreemptionClaim.demand:type_name -> quorate.v1.ResourceAmount
 	3,  // 7: quorate.v1.PreemptionClaim.reserved:type_name -> quorate.v1.ResourceAmount
-	28, // 8: quorate.v1.WorkerRecord.spec:type_name -> quorate.v1.WorkerSpec
-	29, // 9: quorate.v1.WorkerRecord.availability:type_name -> quorate.v1.Availability
-	30, // 10: quorate.v1.WorkerRecord.review_cause:type_name -> quorate.v1.Cause
-	30, // 11: quorate.v1.WorkerRecord.drain_cause:type_name -> quorate.v1.Cause
-	31, // 12: quorate.v1.WorkerRecord.tunnel:type_name -> quorate.v1.WorkerTunnel
-	32, // 13: quorate.v1.WorkerRecord.problem:type_name -> quorate.v1.WorkerProblem
+	29, // 8: quorate.v1.WorkerRecord.spec:type_name -> quorate.v1.WorkerSpec
+	30, // 9: quorate.v1.WorkerRecord.availability:type_name -> quorate.v1.Availability
+	31, // 10: quorate.v1.WorkerRecord.review_cause:type_name -> quorate.v1.Cause
+	31, // 11: quorate.v1.WorkerRecord.drain_cause:type_name -> quorate.v1.Cause
+	32, // 12: quorate.v1.WorkerRecord.tunnel:type_name -> quorate.v1.WorkerTunnel
+	33, // 13: quorate.v1.WorkerRecord.problem:type_name -> quorate.v1.WorkerProblem
 	6,  // 14: quorate.v1.WorkerRecord.exclusions:type_name -> quorate.v1.ExclusionList
-	33, // 15: quorate.v1.WorkerRecord.volume_store:type_name -> quorate.v1.VolumeStoreStatus
-	34, // 16: quorate.v1.WorkerRecord.inventory_usage:type_name -> quorate.v1.InventoryUsage
-	16, // 17: quorate.v1.WorkerRecord.unready_tasks:type_name -> quorate.v1.TaskIDList
+	34, // 15: quorate.v1.WorkerRecord.volume_store:type_name -> quorate.v1.VolumeStoreStatus
+	35, // 16: quorate.v1.WorkerRecord.inventory_usage:type_name -> quorate.v1.InventoryUsage
+	17, // 17: quorate.v1.WorkerRecord.unready_tasks:type_name -> quorate.v1.TaskIDList
 	7,  // 18: quorate.v1.ExclusionList.entries:type_name -> quorate.v1.Exclusion
-	30, // 19: quorate.v1.Exclusion.cause:type_name -> quorate.v1.Cause
+	31, // 19: quorate.v1.Exclusion.cause:type_name -> quorate.v1.Cause
 	8,  // 20: quorate.v1.TaskRecord.template:type_name -> quorate.v1.TemplateRecord
-	30, // 21: quorate.v1.TaskRecord.cause:type_name -> quorate.v1.Cause
-	35, // 22: quorate.v1.TaskRecord.offline_restart:type_name -> quorate.v1.RestartPolicy
-	36, // 23: quorate.v1.TaskRecord.mounts:type_name -> quorate.v1.TaskMountRecord
-	30, // 24: quorate.v1.SlotRecord.cause:type_name -> quorate.v1.Cause
+	31, // 21: quorate.v1.TaskRecord.cause:type_name -> quorate.v1.Cause
+	36, // 22: quorate.v1.TaskRecord.offline_restart:type_name -> quorate.v1.RestartPolicy
+	37, // 23: quorate.v1.TaskRecord.mounts:type_name -> quorate.v1.TaskMountRecord
+	31, // 24: quorate.v1.SlotRecord.cause:type_name -> quorate.v1.Cause
 	14, // 25: quorate.v1.SlotRecord.restart:type_name -> quorate.v1.RestartRecord
 	11, // 26: quorate.v1.SlotRecord.reservation:type_name -> quorate.v1.ReservationRecord
-	21, // 27: quorate.v1.ServiceRecord.resizes:type_name -> quorate.v1.ResizeRecord
-	22, // 28: quorate.v1.ServiceRecord.rollout:type_name -> quorate.v1.RolloutRecord
-	23, // 29: quorate.v1.ServiceRecord.scan:type_name -> quorate.v1.ScanRecord
-	19, // 30: quorate.v1.ServiceRecord.region_losses:type_name -> quorate.v1.RegionLossList
-	18, // 31: quorate.v1.ServiceRecord.count_change:type_name -> quorate.v1.CountChangeRecord
-	17, // 32: quorate.v1.ServiceRecord.job:type_name -> quorate.v1.JobRecord
-	37, // 33: quorate.v1.JobRecord.status:type_name -> quorate.v1.JobStatus
-	30, // 34: quorate.v1.JobRecord.cause:type_name -> quorate.v1.Cause
-	20, // 35: quorate.v1.RegionLossList.entries:type_name -> quorate.v1.RegionLoss
-	30, // 36: quorate.v1.ResizeRecord.cause:type_name -> quorate.v1.Cause
-	38, // 37: quorate.v1.RolloutRecord.state:type_name -> quorate.v1.RolloutState
-	30, // 38: quorate.v1.RolloutRecord.cause:type_name -> quorate.v1.Cause
-	30, // 39: quorate.v1.ScanRecord.cause:type_name -> quorate.v1.Cause
-	39, // 40: quorate.v1.ServiceHistoryRecord.revisions:type_name -> quorate.v1.Revision
-	39, // 41: quorate.v1.ServiceHistoryRecord.fallback:type_name -> quorate.v1.Revision
-	40, // 42: quorate.v1.ServiceHistoryRecord.exits:type_name -> quorate.v1.TaskInfo
-	39, // 43: quorate.v1.ServiceHistoryRecord.retained:type_name -> quorate.v1.Revision
-	44, // [44:44] is the sub-list for method output_type
-	44, // [44:44] is the sub-list for method input_type
-	44, // [44:44] is the sub-list for extension type_name
-	44, // [44:44] is the sub-list for extension extendee
-	0,  // [0:44] is the sub-list for field type_name
+	22, // 27: quorate.v1.ServiceRecord.resizes:type_name -> quorate.v1.ResizeRecord
+	23, // 28: quorate.v1.ServiceRecord.rollout:type_name -> quorate.v1.RolloutRecord
+	24, // 29: quorate.v1.ServiceRecord.scan:type_name -> quorate.v1.ScanRecord
+	20, // 30: quorate.v1.ServiceRecord.region_losses:type_name -> quorate.v1.RegionLossList
+	19, // 31: quorate.v1.ServiceRecord.count_change:type_name -> quorate.v1.CountChangeRecord
+	18, // 32: quorate.v1.ServiceRecord.job:type_name -> quorate.v1.JobRecord
+	16, // 33: quorate.v1.ServiceRecord.quota:type_name -> quorate.v1.QuotaRecord
+	38, // 34: quorate.v1.JobRecord.status:type_name -> quorate.v1.JobStatus
+	31, // 35: quorate.v1.JobRecord.cause:type_name -> quorate.v1.Cause
+	21, // 36: quorate.v1.RegionLossList.entries:type_name -> quorate.v1.RegionLoss
+	31, // 37: quorate.v1.ResizeRecord.cause:type_name -> quorate.v1.Cause
+	39, // 38: quorate.v1.RolloutRecord.state:type_name -> quorate.v1.RolloutState
+	31, // 39: quorate.v1.RolloutRecord.cause:type_name -> quorate.v1.Cause
+	31, // 40: quorate.v1.ScanRecord.cause:type_name -> quorate.v1.Cause
+	40, // 41: quorate.v1.ServiceHistoryRecord.revisions:type_name -> quorate.v1.Revision
+	40, // 42: quorate.v1.ServiceHistoryRecord.fallback:type_name -> quorate.v1.Revision
+	41, // 43: quorate.v1.ServiceHistoryRecord.exits:type_name -> quorate.v1.TaskInfo
+	40, // 44: quorate.v1.ServiceHistoryRecord.retained:type_name -> quorate.v1.Revision
+	45, // [45:45] is the sub-list for method output_type
+	45, // [45:45] is the sub-list for method input_type
+	45, // [45:45] is the sub-list for extension type_name
+	45, // [45:45] is the sub-list for extension extendee
+	0,  // [0:45] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_statepb_fleet_proto_init() }
@@ -3413,7 +3501,7 @@ func file_internal_wire_statepb_fleet_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_statepb_fleet_proto_rawDesc), len(file_internal_wire_statepb_fleet_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   25,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
