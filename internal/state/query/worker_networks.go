@@ -36,7 +36,11 @@ func listTaskNetworks(t *store.Task) iter.Seq[string] {
 
 // EncodeNetworkChanges returns the changes of ListWorkerNetworks for the workers of previous, an earlier state, in the format of
 // directory.AppendNetworkChange. Its time depends only on the workers that have changed.
-func (q *Reader) EncodeNetworkChanges(previous *Reader) (encoded []byte) {
+func (q *Reader) EncodeNetworkChanges(previous *Reader) []byte {
+	return directory.EncodeInScratch(func(buffer []byte) []byte { return q.appendNetworkChanges(buffer, previous) })
+}
+
+func (q *Reader) appendNetworkChanges(encoded []byte, previous *Reader) []byte {
 	change := &workerpb.NetworkChange{}
 	q.store.Workers.VisitChanges(&previous.store.Workers, func(index uint32, before, after *store.Worker) {
 		if before == nil {

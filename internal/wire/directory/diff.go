@@ -27,9 +27,11 @@ var errInvalidDiff = errors.New("the directory diff does not lead to the stated 
 // EncodeDiff returns the diff from previous to next, which are sealed directories. Its size and its time depend only on
 // the changes.
 func EncodeDiff(previous, next *Node) []byte {
-	encoder := diffEncoder{endpointIndexes: map[*Node]uint64{}}
-	encoder.appendEdits(previous, next, scopeLevel)
-	return encoder.diff
+	return EncodeInScratch(func(buffer []byte) []byte {
+		encoder := diffEncoder{diff: buffer, endpointIndexes: map[*Node]uint64{}}
+		encoder.appendEdits(previous, next, scopeLevel)
+		return encoder.diff
+	})
 }
 
 type diffEncoder struct {

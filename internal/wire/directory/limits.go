@@ -22,3 +22,6 @@ const (
 	// maxProofNodes bounds the memory of a proof that is being verified, at about 100 MB.
 	maxProofNodes = 1 << 19
 )
+
+// maxScratchBytes is the largest buffer that EncodeInScratch reuses. It holds the changes between two responses to a replica.
+const maxScratchBytes = 8 << 20
