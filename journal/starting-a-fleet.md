@@ -35,6 +35,8 @@ The counts are for one manager and 100,000 workers. They are single runs, scaled
 | After | 10 | 19,000 | 122,000 | 1 | 58,000; 25,000 |
 | First start without addresses, after | 127 | 547,000 | 4.6 million | 31 | 100,000; 100,000 |
 
+At full size (`-model-workers 100000`, which takes 8 GiB), the first start took 29 s, with 208,000 dials of the concentrators, 110,000 handshakes and no dial of the manager.
+
 The stored addresses are the whole gain at a start: without them, the backoff after timeouts changes nothing in this model. With links of 15,000 packets a second, the first start took 41 s.
 
 ## The real programs
