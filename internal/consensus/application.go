@@ -34,6 +34,9 @@ type Execution[State, Effects any] struct {
 	// AuthorCosts estimates, for each manager, the execution time of the part of the block that it alone has authored.
 	// It must not underestimate by much: the leader's part counts as a delay of its block.
 	AuthorCosts [certificate.ManagerCount]time.Duration
+	// EstimatedCost is a deterministic estimate of the time for the block's commands and their effects. A high rate of it lengthens
+	// the blocks. It must be 0 while a follower may have a release that does not allow for that.
+	EstimatedCost time.Duration
 	// IsSaturated means that a limit on one block has left work for the next, so a longer pause would cost throughput.
 	IsSaturated bool
 	// Effects is the zero value for the descendants of a block that ends the epoch, which are not executed.

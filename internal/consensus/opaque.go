@@ -102,6 +102,6 @@ func eraseExecution[State, Effects any](execution Execution[State, Effects], err
 func convertExecution[State, Effects, SourceState, SourceEffects any](source Execution[SourceState, SourceEffects], state State, effects Effects) Execution[State, Effects] {
 	return Execution[State, Effects]{
 		state, source.StateHash, source.AssignmentsRoot, source.ResultsRoot, source.NextManagers,
-		source.ReplayWeight, source.AuthorCosts, source.IsSaturated, effects,
+		source.ReplayWeight, source.AuthorCosts, source.EstimatedCost, source.IsSaturated, effects,
 	}
 }

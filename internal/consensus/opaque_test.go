@@ -28,7 +28,7 @@ func (a *fixedApplication) Commit(blocks []consensus.Committed[string, *int]) { 
 func TestErasedApplicationCommitsWhatItExecuted(t *testing.T) {
 	typed := &fixedApplication{execution: consensus.Execution[string, *int]{
 		State: "after", StateHash: certificate.Hash{1}, AssignmentsRoot: certificate.Hash{2}, ResultsRoot: certificate.Hash{3},
-		NextManagers: &api.ManagerSet{Epoch: 2}, ReplayWeight: 4, AuthorCosts: [...]time.Duration{5, 6, 7, 8}, IsSaturated: true, Effects: new(9),
+		NextManagers: &api.ManagerSet{Epoch: 2}, ReplayWeight: 4, AuthorCosts: [...]time.Duration{5, 6, 7, 8}, EstimatedCost: 10, IsSaturated: true, Effects: new(9),
 	}}
 	erased := consensus.EraseTypes(typed)
 	execution, err := erased.Execute("before", nil, 1, nil)

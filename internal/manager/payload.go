@@ -83,6 +83,9 @@ func (a application) executePayload(head *blockState, managers *certificate.Mana
 	if !parent.IsLevel1() {
 		execution.ReplayWeight = estimateReplayWeight(block, effects, after)
 	}
+	if !parent.IsBelowLevel6() {
+		execution.EstimatedCost = time.Duration(estimateChangeWeight(block, effects)) * replayWeightUnit
+	}
 	return execution, nil
 }
 

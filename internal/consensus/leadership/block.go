@@ -32,6 +32,8 @@ type Execution struct {
 	TransferTime time.Duration
 	// IsSaturated means that a limit on one block has left work for the next, so a pause would cost throughput.
 	IsSaturated bool
+	// EstimatedCost is the same at all managers, and omits what the leader alone has authored.
+	EstimatedCost time.Duration
 }
 
 // RecordExecution records that this manager began to execute block, a child of parent, at startedAt. The next call of
@@ -41,6 +43,7 @@ type Execution struct {
 // Otherwise it could meet every deadline while the followers' execution falls behind.
 func (p *Policy) RecordExecution(startedAt time.Time, block, parent *Block, execution Execution) {
 	block.isFirst, block.isSaturated, block.parentCost = execution.IsFirst, execution.IsSaturated, parent.cost
+	p.load.addCost(startedAt, execution.EstimatedCost)
 	block.cost = -execution.LeaderCost - execution.ValidationCost
 	block.chargedUntil, block.firstStartedAt = block.ArrivedAt, startedAt
 	if !execution.IsFirst {

@@ -20,7 +20,7 @@ func (p *Policy) getMargin() time.Duration {
 // getBlockDelay returns within how long after it was sent work the leader must deliver a block with it. The work may
 // have to wait for the execution of the block's parent, or for the block interval.
 func (p *Policy) getBlockDelay(parentCost, commitDelay time.Duration) time.Duration {
-	wait := max(p.getBlockInterval(commitDelay), costFactor*parentCost)
+	wait := max(p.getBlockInterval(commitDelay), p.getLoadedInterval(loadMarginFactor*p.load.value), costFactor*parentCost)
 	return p.network.roundTrips[p.self][p.view.leader] + wait + p.getMargin()
 }
 

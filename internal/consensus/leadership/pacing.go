@@ -1,6 +1,9 @@
 package leadership
 
-import "time"
+import (
+	"math"
+	"time"
+)
 
 // pacing is the state of a manager's pauses between blocks.
 type pacing struct {
@@ -25,13 +28,31 @@ func (p *Policy) getBlockInterval(commitDelay time.Duration) time.Duration {
 	return max(p.network.commitDelay/blocksPerCommitDelay, commitDelay/maxBlocksInFlight, minBlockInterval)
 }
 
+// getLoadedInterval returns the shortest time between two proposals at load, the share of one processor that execution needs.
+// A block of 11 ms costs a quarter less for each command than one of 3 ms, which a slow follower needs more than a short wait.
+func (p *Policy) getLoadedInterval(load float64) time.Duration {
+	return time.Duration(float64(p.network.commitDelay) * min(load/fullLoad, 1) / loadedBlocksPerCommitDelay)
+}
+
+// loadAverage is a moving average of the estimated execution time for each second. All managers derive it from the same
+// estimates, so it does not depend on their speed.
+type loadAverage struct {
+	value     float64
+	updatedAt time.Time
+}
+
+func (a *loadAverage) addCost(now time.Time, cost time.Duration) {
+	a.value = a.value*math.Exp(-max(now.Sub(a.updatedAt), 0).Seconds()/loadTimeConstant.Seconds()) + cost.Seconds()/loadTimeConstant.Seconds()
+	a.updatedAt = now
+}
+
 // GetNextProposalTime returns from when this manager, as the leader, may propose another block of its view.
 func (p *Policy) GetNextProposalTime() time.Time { return p.view.pacing.nextProposalAt }
 
 // RecordProposal records a proposal of this manager.
 func (p *Policy) RecordProposal(now time.Time) {
 	pacing := &p.view.pacing
-	pacing.nextProposalAt = now.Add(max(p.getBlockInterval(pacing.measureCommitDelay(now)), p.backoff.interval))
+	pacing.nextProposalAt = now.Add(max(p.getBlockInterval(pacing.measureCommitDelay(now)), p.getLoadedInterval(p.load.value), p.backoff.interval))
 	pacing.uncommittedTimes = append(pacing.uncommittedTimes, now)
 }
 

@@ -2,6 +2,7 @@ package leadership
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -22,4 +23,32 @@ func TestClaimOfALagThatIsWithdrawnBetweenTwoPingsIsRelayed(t *testing.T) {
 	}
 	f.RecordBacklog(leader, blockCount, blockCount)
 	require.Zero(t, f.TakeClaimedBacklog(f.now, leader), "the leader's claim circulates")
+}
+
+// The follower executes each block in no time, so only the load can excuse the leader's interval.
+func TestBlocksLengthenWithTheLoadWithinTheDeadlineOfAFollower(t *testing.T) {
+	const leaderIndex = 2
+	leader, follower := newFixture(leaderIndex), newFixture(0)
+	leader.startTerm(leaderIndex)
+	follower.startTerm(leaderIndex)
+	runLoad := func(load float64) (interval time.Duration) {
+		for end := leader.now.Add(4 * time.Second); leader.now.Before(end); {
+			leader.RecordProposal(leader.now)
+			interval = leader.GetNextProposalTime().Sub(leader.now)
+			execution := Execution{EstimatedCost: time.Duration(load * float64(interval))}
+			leader.RecordCommit(leader.now, leader.executeBlock(time.Time{}, 0, execution), leader.now, leader.now)
+			leader.advanceTime(interval)
+			follower.advanceTime(interval)
+			sentAt := follower.now.Add(-interval - follower.network.roundTrips[0][leaderIndex])
+			follower.RecordCommit(follower.now, follower.executeBlock(sentAt, 0, execution), follower.now, follower.now)
+		}
+		return interval
+	}
+	shortest, longest := leader.getBlockInterval(0), leader.network.commitDelay/loadedBlocksPerCommitDelay
+	require.Equal(t, shortest, runLoad(0.05))
+	require.InEpsilon(t, longest/2, runLoad(fullLoad/2), 0.05)
+	require.Equal(t, longest, runLoad(2*fullLoad))
+	runLoad(0)
+	require.Equal(t, shortest, runLoad(0))
+	require.Zero(t, follower.peers[leaderIndex].overdue.sumDelays(follower.now))
 }

@@ -33,6 +33,7 @@ type Policy struct {
 	successor int
 	tolerance tolerance
 	backoff   backoff
+	load      loadAverage
 	// rejoinTermEnds holds when the last terms that rejoins have shortened ended, oldest first.
 	rejoinTermEnds [rejoinTermCount]time.Time
 	// This manager was not scheduled from pausedAt until resumedAt.
