@@ -69,18 +69,18 @@ func prefetchPublications(services []*Service) {
 	prefetchSearches(searches)
 }
 
-// prefetchScopeWrites loads what the writes to at most directoryJobItemCount scopes of root read. It leaves the names
-// of a scope with many writes to prefetchNameWrites.
-func prefetchScopeWrites(root *directory.Node, scopes []scopeWrites) {
-	scopeSearches := make([]directory.Search, 0, directoryJobItemCount)
-	for _, scope := range scopes {
-		scopeSearches = append(scopeSearches, root.BeginSearch(scope.scope))
+// prefetchScopeWrites loads what the writes to the scopes of part read. It leaves the names of a scope with many writes to
+// prefetchNameWrites.
+func prefetchScopeWrites(part *directory.Part, scopes []scopeWrites) {
+	scopeSearches := make([]directory.Search, 0, PrefetchBatchSize)
+	for _, index := range part.KeyIndexes {
+		scopeSearches = append(scopeSearches, part.Root.BeginSearch(scopes[index].scope))
 	}
 	prefetchSearches(scopeSearches)
-	searches := make([]directory.Search, 0, directoryJobItemCount*maxPrefetchedWrites)
-	for index, scope := range scopes {
-		if leaf := scopeSearches[index].Node; leaf != nil && len(scope.writes) <= maxPrefetchedWrites {
-			for _, write := range scope.writes {
+	searches := make([]directory.Search, 0, 2*PrefetchBatchSize)
+	for position, index := range part.KeyIndexes {
+		if leaf, writes := scopeSearches[position].Node, scopes[index].writes; leaf != nil && len(writes) <= maxPrefetchedWrites {
+			for _, write := range writes {
 				searches = append(searches, leaf.Nested.BeginSearch(write.name))
 			}
 		}
@@ -88,11 +88,11 @@ func prefetchScopeWrites(root *directory.Node, scopes []scopeWrites) {
 	prefetchNames(searches)
 }
 
-// prefetchNameWrites loads what at most PrefetchBatchSize writes to the trie names read.
-func prefetchNameWrites(names *directory.Node, writes []nameWrite) {
+// prefetchNameWrites loads what the writes to the names of part read.
+func prefetchNameWrites(part *directory.Part, names []string) {
 	searches := make([]directory.Search, 0, PrefetchBatchSize)
-	for _, write := range writes {
-		searches = append(searches, names.BeginSearch(write.name))
+	for _, index := range part.KeyIndexes {
+		searches = append(searches, part.Root.BeginSearch(names[index]))
 	}
 	prefetchNames(searches)
 }

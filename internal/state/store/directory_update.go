@@ -12,7 +12,7 @@ import (
 const (
 	endpointsSealCostUs = 3
 	scopeUpdateCostUs   = 6
-	// directoryJobItemCount is the number of services or scopes in one job.
+	// directoryJobItemCount is the number of services in one job.
 	directoryJobItemCount = 16
 )
 
@@ -41,24 +41,6 @@ type nameWrite struct {
 
 func (w *nameWrite) applyTo(names *directory.Node) *directory.Node {
 	return names.Set(w.name, nil, names.FindNested(w.name).Set(w.serviceKey, w.value, w.endpoints))
-}
-
-// applyNameWrites returns the trie names with writes, which it reorders. A network may have thousands of services, so it
-// copies the branches above several names only once.
-func applyNameWrites(names *directory.Node, writes []nameWrite) *directory.Node {
-	slices.SortStableFunc(writes, func(left, right nameWrite) int { return strings.Compare(left.name, right.name) })
-	edits := make([]directory.NestedEdit, 0, maxPrefetchedWrites)
-	for index, write := range writes {
-		if index%PrefetchBatchSize == 0 && len(writes) > maxPrefetchedWrites {
-			prefetchNameWrites(names, writes[index:min(index+PrefetchBatchSize, len(writes))])
-		}
-		if index == 0 || write.name != writes[index-1].name {
-			edits = append(edits, names.BeginEdit(write.name))
-		}
-		edit := &edits[len(edits)-1]
-		edit.Nested = edit.Nested.Set(write.serviceKey, write.value, write.endpoints)
-	}
-	return names.ApplyEdits(edits)
 }
 
 func (u *directoryUpdate) addWrite(scope string, write nameWrite) {
@@ -90,17 +72,83 @@ func (u *directoryUpdate) estimateCostUs() int {
 func (u *directoryUpdate) apply(root *directory.Node, height uint64) *directory.Node {
 	// Several scopes may refer to the endpoints of one service, so all endpoints are sealed first.
 	runInChunks(len(u.unsealed), endpointsSealCostUs, nil, func(index int) { u.unsealed[index].Seal(height) })
-	edits := make([]directory.NestedEdit, len(u.scopes))
-	prefetchChunk := func(start, end int) { prefetchScopeWrites(root, u.scopes[start:end]) }
-	runInChunks(len(u.scopes), scopeUpdateCostUs, prefetchChunk, func(index int) {
-		edit := root.BeginEdit(u.scopes[index].scope)
-		edit.Nested = applyNameWrites(edit.Nested, u.scopes[index].writes)
-		edit.Nested.Seal(height)
-		edits[index] = edit
+	keys := make([]string, len(u.scopes))
+	for index, scope := range u.scopes {
+		keys[index] = scope.scope
+	}
+	root = editParts(root, keys, height, nestedEditor{
+		estimateCostUs: func(index int) int { return scopeUpdateCostUs * len(u.scopes[index].writes) },
+		prefetchPart:   func(part *directory.Part) { prefetchScopeWrites(part, u.scopes) },
+		editNested: func(index int, names *directory.Node) *directory.Node {
+			return applyNameWrites(names, u.scopes[index].writes, height)
+		},
 	})
-	root = root.ApplyEdits(edits)
 	root.Seal(height)
 	return root
+}
+
+// applyNameWrites returns the trie names with writes, which it reorders. A network may have thousands of services, whose
+// names are independent of each other too.
+func applyNameWrites(names *directory.Node, writes []nameWrite, height uint64) *directory.Node {
+	if len(writes) <= maxPrefetchedWrites {
+		for _, write := range writes {
+			names = write.applyTo(names)
+		}
+		return names
+	}
+	slices.SortStableFunc(writes, func(left, right nameWrite) int { return strings.Compare(left.name, right.name) })
+	// The writes to keys[index] begin at starts[index].
+	keys, starts := make([]string, 0, len(writes)), make([]int, 0, len(writes)+1)
+	for index, write := range writes {
+		if index == 0 || write.name != writes[index-1].name {
+			keys, starts = append(keys, write.name), append(starts, index)
+		}
+	}
+	starts = append(starts, len(writes))
+	return editParts(names, keys, height, nestedEditor{
+		estimateCostUs: func(index int) int { return scopeUpdateCostUs * (starts[index+1] - starts[index]) },
+		prefetchPart:   func(part *directory.Part) { prefetchNameWrites(part, keys) },
+		editNested: func(index int, leaves *directory.Node) *directory.Node {
+			for _, write := range writes[starts[index]:starts[index+1]] {
+				leaves = leaves.Set(write.serviceKey, write.value, write.endpoints)
+			}
+			return leaves
+		},
+	})
+}
+
+// nestedEditor edits the tries under the keys of editParts, which it identifies by their indexes.
+type nestedEditor struct {
+	estimateCostUs func(index int) int
+	prefetchPart   func(part *directory.Part)
+	editNested     func(index int, nested *directory.Node) *directory.Node
+}
+
+// editParts returns trie with the results of editor under the distinct keys. Each job reads, copies and hashes one subtree,
+// so its nodes stay in one processor's cache. The branches above those are not sealed.
+func editParts(trie *directory.Node, keys []string, height uint64, editor nestedEditor) *directory.Node {
+	var jobs parallel.Group
+	defer jobs.Cancel()
+	parts := trie.Partition(keys, PrefetchBatchSize)
+	for index := range parts {
+		part, costUs := &parts[index], 0
+		for _, keyIndex := range part.KeyIndexes {
+			costUs += editor.estimateCostUs(keyIndex)
+		}
+		jobs.Add(costUs, func() {
+			if len(part.KeyIndexes) <= PrefetchBatchSize {
+				editor.prefetchPart(part)
+			}
+			edits := make([]directory.NestedEdit, len(part.KeyIndexes))
+			for position, keyIndex := range part.KeyIndexes {
+				edits[position] = part.Root.BeginEdit(keys[keyIndex])
+				edits[position].Nested = editor.editNested(keyIndex, edits[position].Nested)
+			}
+			part.ApplyEdits(edits, height)
+		})
+	}
+	jobs.Wait()
+	return trie.JoinParts(parts)
 }
 
 // runInChunks calls run for each index below itemCount, on several processors if that pays, and waits for the calls.

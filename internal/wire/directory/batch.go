@@ -21,10 +21,9 @@ func (n *Node) BeginEdit(key string) NestedEdit {
 	return NestedEdit{Nested: nested, previous: nested, key: key, target: target}
 }
 
-// ApplyEdits is Set for edits that began in n, and that have distinct keys. It copies each branch above the leaves that
-// remain only once. It overwrites edits.
-func (n *Node) ApplyEdits(edits []NestedEdit) *Node {
-	var insertionsAndDeletions []NestedEdit
+// applyReplacements applies those of edits whose keys are present before and after, and returns the others. It copies each
+// branch only once. The edits began in n, and have distinct keys. It overwrites edits.
+func (n *Node) applyReplacements(edits []NestedEdit) (updated *Node, insertionsAndDeletions []NestedEdit) {
 	replacements := edits[:0]
 	for _, edit := range edits {
 		switch {
@@ -36,8 +35,11 @@ func (n *Node) ApplyEdits(edits []NestedEdit) *Node {
 		}
 	}
 	slices.SortStableFunc(replacements, func(left, right NestedEdit) int { return bytes.Compare(left.target[:], right.target[:]) })
-	n = n.replaceNested(replacements)
-	for _, edit := range insertionsAndDeletions {
+	return n.replaceNested(replacements), insertionsAndDeletions
+}
+
+func (n *Node) setNested(edits []NestedEdit) *Node {
+	for _, edit := range edits {
 		n = n.Set(edit.key, nil, edit.Nested)
 	}
 	return n
