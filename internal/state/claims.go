@@ -118,7 +118,7 @@ func (w *witnessStore) setClaims(taskID uint64, claims *taskClaims) {
 	}
 	switch last := claims[lastIndex]; {
 	case claimCount == 0:
-		w.claims.Delete(taskID)
+		w.claims.Take(taskID)
 	case claimCount == 1 && last.outcome == nil:
 		w.claims.Set(taskID, singleClaimRows[lastIndex][last.flags])
 	default:

@@ -1,6 +1,8 @@
 package state
 
 import (
+	"slices"
+
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/state/store"
 	"github.com/quorate/quorate/internal/wire/statepb"
@@ -54,8 +56,11 @@ func (c witnessController) applyStatusUpdates(reports []Report, timeAdvanced boo
 	}
 	var taskIDs []uint64
 	taskIDs, c.header.ClaimCursor = listKeysFrom(&c.witnesses.claims, c.header.ClaimCursor, sweepRows)
-	for _, taskID := range taskIDs {
-		c.settleClaims(taskID, &taskClaims{})
+	for batch := range slices.Chunk(taskIDs, store.PrefetchBatchSize) {
+		c.getStore().PrefetchTaskRecords(batch)
+		for _, taskID := range batch {
+			c.settleClaims(taskID, &taskClaims{})
+		}
 	}
 }
 

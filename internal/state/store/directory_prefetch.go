@@ -74,7 +74,7 @@ func prefetchPublications(services []*Service) {
 func prefetchScopeWrites(part *directory.Part, scopes []scopeWrites) {
 	scopeSearches := make([]directory.Search, 0, PrefetchBatchSize)
 	for _, index := range part.KeyIndexes {
-		scopeSearches = append(scopeSearches, part.Root.BeginSearch(scopes[index].scope))
+		scopeSearches = append(scopeSearches, part.BeginSearch(index))
 	}
 	prefetchSearches(scopeSearches)
 	searches := make([]directory.Search, 0, 2*PrefetchBatchSize)
@@ -89,10 +89,10 @@ func prefetchScopeWrites(part *directory.Part, scopes []scopeWrites) {
 }
 
 // prefetchNameWrites loads what the writes to the names of part read.
-func prefetchNameWrites(part *directory.Part, names []string) {
+func prefetchNameWrites(part *directory.Part) {
 	searches := make([]directory.Search, 0, PrefetchBatchSize)
 	for _, index := range part.KeyIndexes {
-		searches = append(searches, part.Root.BeginSearch(names[index]))
+		searches = append(searches, part.BeginSearch(index))
 	}
 	prefetchNames(searches)
 }

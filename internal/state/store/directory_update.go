@@ -40,7 +40,9 @@ type nameWrite struct {
 }
 
 func (w *nameWrite) applyTo(names *directory.Node) *directory.Node {
-	return names.Set(w.name, nil, names.FindNested(w.name).Set(w.serviceKey, w.value, w.endpoints))
+	edit := names.BeginEdit(w.name)
+	edit.Nested = edit.Nested.Set(w.serviceKey, w.value, w.endpoints)
+	return names.ApplyEdit(edit)
 }
 
 func (u *directoryUpdate) addWrite(scope string, write nameWrite) {
@@ -72,6 +74,10 @@ func (u *directoryUpdate) estimateCostUs() int {
 func (u *directoryUpdate) apply(root *directory.Node, height uint64) *directory.Node {
 	// Several scopes may refer to the endpoints of one service, so all endpoints are sealed first.
 	runInChunks(len(u.unsealed), endpointsSealCostUs, nil, func(index int) { u.unsealed[index].Seal(height) })
+	if len(u.scopes) == 0 {
+		root.Seal(height)
+		return root
+	}
 	keys := make([]string, len(u.scopes))
 	for index, scope := range u.scopes {
 		keys[index] = scope.scope
@@ -107,7 +113,7 @@ func applyNameWrites(names *directory.Node, writes []nameWrite, height uint64) *
 	starts = append(starts, len(writes))
 	return editParts(names, keys, height, nestedEditor{
 		estimateCostUs: func(index int) int { return scopeUpdateCostUs * (starts[index+1] - starts[index]) },
-		prefetchPart:   func(part *directory.Part) { prefetchNameWrites(part, keys) },
+		prefetchPart:   prefetchNameWrites,
 		editNested: func(index int, leaves *directory.Node) *directory.Node {
 			for _, write := range writes[starts[index]:starts[index+1]] {
 				leaves = leaves.Set(write.serviceKey, write.value, write.endpoints)
@@ -141,7 +147,7 @@ func editParts(trie *directory.Node, keys []string, height uint64, editor nested
 			}
 			edits := make([]directory.NestedEdit, len(part.KeyIndexes))
 			for position, keyIndex := range part.KeyIndexes {
-				edits[position] = part.Root.BeginEdit(keys[keyIndex])
+				edits[position] = part.BeginEdit(keyIndex, keys[keyIndex])
 				edits[position].Nested = editor.editNested(keyIndex, edits[position].Nested)
 			}
 			part.ApplyEdits(edits, height)

@@ -3,6 +3,7 @@ package store
 import (
 	"slices"
 
+	"github.com/quorate/quorate/internal/state/bitmap"
 	"github.com/quorate/quorate/internal/state/prefetch"
 	"github.com/quorate/quorate/internal/state/spec"
 	"github.com/quorate/quorate/internal/state/table"
@@ -18,6 +19,9 @@ func (st *Store) PrefetchStatusUpdates(ids []uint64) {
 	// The last two reports of a start find a task that no longer changes.
 	st.prefetchTasks(ids, func(t *Task) bool { return !t.Healthy || t.IsStopping() })
 }
+
+// PrefetchTaskRecords prepares FindTask for at most PrefetchBatchSize ids.
+func (st *Store) PrefetchTaskRecords(ids []uint64) { st.prefetchTaskRecords(ids) }
 
 // PrefetchTasks prepares a scan of the tasks of w, and a write of one.
 func (w *Worker) PrefetchTasks() {
@@ -150,6 +154,7 @@ func (st *Store) prefetchTasks(ids []uint64, mayChange func(*Task) bool) {
 			prefetch.Object(t.Template)
 			prefetch.Object(workers[index].workerDetails)
 			workers[index].Tasks.records.PrefetchAppend()
+			st.WorkerSets.PrefetchTaskCounts(workers[index].Index / bitmap.WordSize)
 			st.Services.Prefetch(t.serviceIndex)
 		}
 	}

@@ -98,7 +98,9 @@ func (st *Store) AwaitsQuota(s *Service) bool {
 	sum.stopping.add(s.stoppingReservation, 1)
 	sum.stopping.add(sum.excess, 1)
 	used, own := st.GetUsage(s.Quota.Prefix), &s.footprint
-	isExceeded := func(demand uint32, used, stopping, quota int64) bool { return demand > 0 && stopping > 0 && quota != 0 && used+stopping > quota }
+	isExceeded := func(demand uint32, used, stopping, quota int64) bool {
+		return demand > 0 && stopping > 0 && quota != 0 && used+stopping > quota
+	}
 	return isExceeded(own.cpuMillis, used[ResourceCPUMillis], sum.stopping.cpuMillis, s.Quota.CpuMillis) ||
 		isExceeded(own.memoryMiB, used[ResourceMemoryMiB], sum.stopping.memoryMiB, s.Quota.MemoryMib) ||
 		isExceeded(own.gpus, used[ResourceGPUs], sum.stopping.gpus, s.Quota.Gpus)

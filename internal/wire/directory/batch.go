@@ -15,10 +15,16 @@ type NestedEdit struct {
 }
 
 // BeginEdit returns an edit of key, whose leaf has no value.
-func (n *Node) BeginEdit(key string) NestedEdit {
-	target := computePath(key)
+func (n *Node) BeginEdit(key string) NestedEdit { return n.beginEditAtPath(computePath(key), key) }
+
+func (n *Node) beginEditAtPath(target path, key string) NestedEdit {
 	nested := n.findNested(key, &target)
 	return NestedEdit{Nested: nested, previous: nested, key: key, target: target}
+}
+
+// ApplyEdit is Set for edit.
+func (n *Node) ApplyEdit(edit NestedEdit) *Node {
+	return n.setAtPath(edit.target, edit.key, nil, edit.Nested, false)
 }
 
 // applyReplacements applies those of edits whose keys are present before and after, and returns the others. It copies each
@@ -40,7 +46,7 @@ func (n *Node) applyReplacements(edits []NestedEdit) (updated *Node, insertionsA
 
 func (n *Node) setNested(edits []NestedEdit) *Node {
 	for _, edit := range edits {
-		n = n.Set(edit.key, nil, edit.Nested)
+		n = n.ApplyEdit(edit)
 	}
 	return n
 }

@@ -26,7 +26,7 @@ func TestEditsGiveTheTrieThatSetGives(t *testing.T) {
 		for index := range parts {
 			var edits []NestedEdit
 			for _, keyIndex := range parts[index].KeyIndexes {
-				edit := parts[index].Root.BeginEdit(keys[keyIndex])
+				edit := parts[index].BeginEdit(keyIndex, keys[keyIndex])
 				require.Equal(t, expected.FindNested(keys[keyIndex]), edit.Nested)
 				switch random.IntN(4) {
 				case 0:

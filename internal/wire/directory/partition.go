@@ -6,8 +6,8 @@ type Part struct {
 	Root *Node
 	// KeyIndexes refers to the keys of Partition, in no particular order.
 	KeyIndexes []int
-	// target is the path of one of the keys.
-	target path
+	// targets has the path of each key of Partition.
+	targets []path
 	// updated and remaining are the results of ApplyEdits.
 	updated   *Node
 	remaining []NestedEdit
@@ -28,7 +28,7 @@ func (n *Node) appendParts(parts []Part, targets []path, indexes []int, maxKeyCo
 		return parts
 	}
 	if len(indexes) <= maxKeyCount || n == nil || n.kind != kindBranch {
-		return append(parts, Part{Root: n, KeyIndexes: indexes, target: targets[indexes[0]], updated: n})
+		return append(parts, Part{Root: n, KeyIndexes: indexes, targets: targets, updated: n})
 	}
 	leftCount := 0
 	for position, index := range indexes {
@@ -39,6 +39,18 @@ func (n *Node) appendParts(parts []Part, targets []path, indexes []int, maxKeyCo
 	}
 	parts = n.children[0].appendParts(parts, targets, indexes[:leftCount], maxKeyCount)
 	return n.children[1].appendParts(parts, targets, indexes[leftCount:], maxKeyCount)
+}
+
+func (p *Part) getFirstTarget() *path { return &p.targets[p.KeyIndexes[0]] }
+
+// BeginSearch is Node.BeginSearch in p.Root, for the key with keyIndex.
+func (p *Part) BeginSearch(keyIndex int) Search {
+	return Search{Node: p.Root, target: p.targets[keyIndex]}
+}
+
+// BeginEdit is Node.BeginEdit in p.Root, for key, which has keyIndex.
+func (p *Part) BeginEdit(keyIndex int, key string) NestedEdit {
+	return p.Root.beginEditAtPath(p.targets[keyIndex], key)
 }
 
 // ApplyEdits applies edits that began in p.Root, and seals their tries in the block at height. It leaves the edits that
@@ -81,7 +93,7 @@ func (n *Node) replaceParts(parts []Part) *Node {
 		return parts[0].updated
 	}
 	leftCount := 0
-	for leftCount < len(parts) && parts[leftCount].target.getSide(n.bit) == 0 {
+	for leftCount < len(parts) && parts[leftCount].getFirstTarget().getSide(n.bit) == 0 {
 		leftCount++
 	}
 	children := [2]*Node{n.children[0].replaceParts(parts[:leftCount]), n.children[1].replaceParts(parts[leftCount:])}

@@ -117,7 +117,10 @@ func (n *Node) Set(key string, value []byte, nested *Node) *Node {
 
 // setLeaf is Set. With isExclusive, no other trie has an unsealed branch of n, so it overwrites those instead of copying them.
 func (n *Node) setLeaf(key string, value []byte, nested *Node, isExclusive bool) *Node {
-	target := computePath(key)
+	return n.setAtPath(computePath(key), key, value, nested, isExclusive)
+}
+
+func (n *Node) setAtPath(target path, key string, value []byte, nested *Node, isExclusive bool) *Node {
 	closest := n.findClosest(&target)
 	isPresent := closest != nil && closest.Key == key
 	if value == nil && nested == nil {
