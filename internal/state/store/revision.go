@@ -102,10 +102,15 @@ func (st *Store) GetMaxRevisionStopMs(c *ServiceConfig) int64 {
 
 func (st *Store) computeMaxStopMs(c *ServiceConfig) (stopMs int64) {
 	for _, stored := range c.Revisions {
-		stopMs = max(stopMs, st.GetMaxStopMs(stored.GetSpec().GetTask()))
+		// A damaged snapshot can lack the task spec.
+		if task := stored.GetSpec().GetTask(); task != nil {
+			stopMs = max(stopMs, st.GetMaxStopMs(task))
+		}
 	}
 	for _, retained := range c.Retained {
-		stopMs = max(stopMs, st.GetMaxStopMs(retained.Template.Spec))
+		if task := retained.Template.Spec; task != nil {
+			stopMs = max(stopMs, st.GetMaxStopMs(task))
+		}
 	}
 	return stopMs
 }
