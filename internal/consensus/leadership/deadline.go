@@ -45,6 +45,8 @@ func (p *Policy) measureResponse(now time.Time, block *Block, respondedAt time.T
 	// The leader has waited for the commit at most one round trip longer than this manager.
 	commitDelay := p.network.roundTrips[p.self][p.view.leader] + now.Sub(respondedAt)
 	deadline := sentAt.Add(p.getBlockDelay(block.parentCost, commitDelay) + costFactor*block.cost)
+	// Only the vote waits for the leader's execution. The block itself gets one cost, to be built and sent.
+	respondedAt = getLatest(respondedAt, block.ArrivedAt.Add((costFactor-1)*block.cost))
 	// The timeout of a block misses this while the leader keeps the window full, or the follower busy.
 	lateness := respondedAt.Sub(deadline) - p.measurePause(deadline, respondedAt)
 	if lateness <= 0 {

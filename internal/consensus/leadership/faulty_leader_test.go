@@ -110,3 +110,18 @@ func TestLongQueueOfUncertifiedBlocksCountsAsLate(t *testing.T) {
 		require.Equal(t, test.isDeposable, f.HasLeaderFailed(), "%+v", test)
 	}
 }
+
+func TestLeaderCannotHoldABlockForTheTimeOfItsExecution(t *testing.T) {
+	const leader, cost = 2, 10 * millisecond
+	measureOverdueTime := func(blockDelay, voteDelay time.Duration) time.Duration {
+		f := newFixture(0)
+		f.startTerm(leader)
+		sentAt, dueAt := f.now, f.now.Add(f.getBlockDelay(0, 0))
+		f.advanceTime(dueAt.Add(blockDelay).Sub(f.now))
+		block := f.executeBlock(sentAt, cost, Execution{})
+		f.RecordCommit(f.now, block, dueAt.Add(voteDelay), f.now)
+		return f.peers[leader].overdue.sumDelays(f.now)
+	}
+	require.Zero(t, measureOverdueTime(cost, costFactor*cost))
+	require.Equal(t, 2*cost, measureOverdueTime(costFactor*cost, costFactor*cost))
+}
