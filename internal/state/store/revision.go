@@ -56,9 +56,8 @@ type ServiceConfig struct {
 	publishedPorts []publishedPort
 	// FallbackConstraints holds the stated constraints of Fallback. SetConfig derives it.
 	FallbackConstraints []spec.Constraint
-	// maxStopMs is the result of GetMaxRevisionStopMs at the feature level maxStopLevel. SetConfig derives both.
-	maxStopMs    int64
-	maxStopLevel uint32
+	// maxStopMs is the result of GetMaxRevisionStopMs at the current feature level. SetConfig derives it at every level.
+	maxStopMs int64
 	// Deployer is that of the current revision. SetConfig derives it.
 	Deployer string
 }
@@ -94,22 +93,22 @@ func (c *ServiceConfig) measureSize() (size int) {
 
 // GetMaxRevisionStopMs returns the highest GetMaxStopMs of the stored and the retained revisions of c.
 func (st *Store) GetMaxRevisionStopMs(c *ServiceConfig) int64 {
-	if c.maxStopLevel == st.FeatureLevel {
-		return c.maxStopMs
+	if st.IsBelowLevel6() {
+		return c.computeMaxStopMs(st.GetMaxStopMs)
 	}
-	return st.computeMaxStopMs(c)
+	return c.maxStopMs
 }
 
-func (st *Store) computeMaxStopMs(c *ServiceConfig) (stopMs int64) {
+func (c *ServiceConfig) computeMaxStopMs(getStopMs func(*api.TaskSpec) int64) (stopMs int64) {
 	for _, stored := range c.Revisions {
 		// A damaged snapshot can lack the task spec.
 		if task := stored.GetSpec().GetTask(); task != nil {
-			stopMs = max(stopMs, st.GetMaxStopMs(task))
+			stopMs = max(stopMs, getStopMs(task))
 		}
 	}
 	for _, retained := range c.Retained {
 		if task := retained.Template.Spec; task != nil {
-			stopMs = max(stopMs, st.GetMaxStopMs(task))
+			stopMs = max(stopMs, getStopMs(task))
 		}
 	}
 	return stopMs
@@ -243,7 +242,7 @@ func (st *Store) SetConfig(s *Service, next *ServiceConfig) {
 	if next != nil {
 		next.prefetchRevisions()
 		st.deriveRunRevision(next)
-		next.maxStopMs, next.maxStopLevel = st.computeMaxStopMs(next), st.FeatureLevel
+		next.maxStopMs = next.computeMaxStopMs(currentRules{st}.getMaxStopMs)
 		next.footprint, next.FallbackConstraints = measureSpecFootprint(next), s.Config.parseConstraints(next.Fallback.GetSpec())
 		next.Deployer = next.Revisions[len(next.Revisions)-1].GetDeployer()
 		next.publishedPorts = listPublishedPorts(slices.Collect(next.ListActiveSpecs())...)
