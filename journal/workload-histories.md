@@ -22,3 +22,22 @@ It has no volumes, networks, GPUs, removed workers or faulty manager, and does n
 
 `Store.FindStopObstacle` replaced the separate rules of drains, rebalances, returns, volume moves and preemption. Writing them as one table showed the empty cells: moves had no rule for the last ready task (TASK-236),
 and several ignored the status wait (TASK-237). A scale-down does not call it. It is never refused, and only chooses among slots, so the call would cost every scale command and decide nothing.
+
+## What it finds at level 5
+
+Of the 28 fixed bugs of the state machine that concern outdated status, jobs, rollouts and capacity, 10,000 histories at level 5 show 19. Each was attributed by its violation, and where several bugs share one, by
+the steps of shrunk histories.
+
+| | Bugs |
+| --- | --- |
+| Found | TASK-180 to TASK-183, TASK-186, TASK-187, TASK-190, TASK-193 to TASK-195, TASK-198, TASK-200 to TASK-204, TASK-209, SEC-65, SEC-66 |
+| Checked, but not seen or not told apart from another | TASK-185, TASK-191, TASK-196, TASK-199 |
+| Not generated or not checked | TASK-184 (volumes), TASK-188 (a change of mode), TASK-207 (a preemption that is due), SEC-63 (expiry), SEC-64 (addresses) |
+
+The count omits TASK-189, TASK-192 and TASK-197, which were bugs of the agent or the client, and TASK-205, TASK-206, TASK-208 and TASK-210, which were open when the generator was written, and which it does not check.
+
+## What it found at level 6
+
+It found the remainders of SEC-65 and TASK-238, two gaps in the first fix of TASK-236, TASK-239 and SEC-76, which are fixed, and SEC-77, which is open.
+
+A scheduled job forgets that a revision has failed once five runs without an outcome have followed the failure. If no revision has succeeded, a rollback can then return to it. The checker permits that.

@@ -11,6 +11,7 @@ With `--max-disruptions` at the replica count, a drain stopped all replicas at o
 can become ready without a command. It asks when the move begins, and again when the replacement is prepared. Preemption spares the unready replacement of such a move, as it does that of a restart.
 
 The [workload histories](../workload-histories.md) then found the same stop when an update took the slot of a task on a draining worker. That now needs room in the update's parallelism.
+They also showed that the first fix must not disregard pending replicas: one had got its room in the same turn as the move.
 
 **Cost.** A drain waits for as long as all other replicas of such a service are in a crash loop, and the worker's message says so. A service with one replica moves as before.
 

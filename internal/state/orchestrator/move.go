@@ -60,7 +60,7 @@ func (c *taskController) mayStopForMove(s *store.Service, t *store.Task, purpose
 	return c.store.FindStopObstacle(s, t, request) == store.NoStopObstacle
 }
 
-// wakeDisplacedTasks queues s if its last ready task has waited for a replica for which this turn has found no worker.
+// wakeDisplacedTasks queues s if its last ready task has waited for a replica that this turn has left waiting for its volumes.
 func (c *replicaController) wakeDisplacedTasks(s *store.Service) {
 	if s.PhaseCounts[store.PhaseDisplaced] == 0 || c.store.IsBelowLevel6() || !canMove(s) {
 		return

@@ -90,13 +90,11 @@ func (st *Store) protectsLastReadyTask(s *Service, t *Task, request StopRequest)
 }
 
 // countRecoveringReplicas returns the number of unready replicas of s, other than that of t, that can become ready without a
-// command. A finished replica cannot, nor one that fits on no worker.
+// command. A finished replica cannot, nor one that waits for its volumes. A pending one counts, because it needs no more than the
+// replacement of t, and should get that room first.
 func countRecoveringReplicas(s *Service, t *Task) int {
-	count := s.UnreadySlots.Len() - int(s.PhaseCounts[PhaseFinished]+s.PhaseCounts[PhaseUnplaced]) - CountIf(s.GetSlot(t.Slot).TaskID != t.ID)
-	if s.Blocked {
-		return count - int(s.PhaseCounts[PhaseVacant])
-	}
-	return count + int(s.GetMissingCount())
+	return s.UnreadySlots.Len() + int(s.GetMissingCount()) - int(s.PhaseCounts[PhaseFinished]+s.PhaseCounts[PhaseUnplaced]) -
+		CountIf(s.GetSlot(t.Slot).TaskID != t.ID)
 }
 
 // isLastReadyVictim reports whether s would have no ready task without t and otherVictims. Until a promotion, canaries do not

@@ -128,7 +128,7 @@ var (
 func GenerateHistory(seed uint64, mode Mode) History {
 	random := rand.New(rand.NewPCG(seed, uint64(mode)))
 	if level := map[Mode]uint32{WithWorkloads: 6, WithWorkloadsAtLevel5: 5}[mode]; level != 0 {
-		return generateWorkloadHistory(random, level)
+		return generateWorkloadHistory(random, level, seed%workloadFocusInterval == workloadFocusInterval-1)
 	}
 	h := History{profile: generateProfile(random, mode)}
 	var names []string

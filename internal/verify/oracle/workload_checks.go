@@ -21,6 +21,8 @@ type serviceIntent struct {
 	hasReadyCanary bool
 	// undoneImage is the one that the newest rollback has left for restoredImage, until the operator names a revision or the rollback fails.
 	undoneImage, restoredImage string
+	// rotatedRevision is the one that the newest rotation has made, if that followed a finished update.
+	rotatedRevision uint64
 	// hasWorked holds the images that do not crash, and have had a ready task outside a rollout.
 	hasWorked map[string]bool
 	// priority is the last one that did not come with an unpromoted update.
@@ -102,6 +104,13 @@ func (w *workloadWorld) checkRollbackTarget(service *api.ServiceInfo) {
 	}
 	if hasSucceeded, hasRun := intent.hasSucceeded[image]; hasRun && !hasSucceeded && service.Spec.Schedule != nil && !intent.hasSeveralRevisions(image) {
 		reportViolation(WrongRollback, "job %s returns to %s, whose runs have all failed", service.Spec.Name, image)
+	}
+}
+
+// checkRollbackOfRotation requires a rollback that has led from before to after to change something, if it follows a finished rotation.
+func (w *workloadWorld) checkRollbackOfRotation(before, after *api.ServiceInfo) {
+	if before.Revision == w.intents[before.Spec.Name].rotatedRevision && before.RolloutState == api.RolloutState_ROLLOUT_STATE_COMPLETED && after.Spec.EqualVT(before.Spec) {
+		reportViolation(WrongRollback, "the rollback of service %s follows a rotation, and changes nothing", before.Spec.Name)
 	}
 }
 

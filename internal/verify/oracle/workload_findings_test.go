@@ -3,7 +3,10 @@ package oracle
 import (
 	"testing"
 
+	"github.com/samber/lo"
 	"github.com/stretchr/testify/require"
+
+	"github.com/quorate/quorate/internal/verify/knownissue"
 )
 
 // Each seed has shown a bug at level 6. A change of the generator needs new ones, which the planted bugs of these rules reveal.
@@ -11,9 +14,16 @@ func TestWorkloadsThatHaveShownBugs(t *testing.T) {
 	for name, seed := range map[string]uint64{
 		"update of a task on a draining worker":               5985,
 		"update and scale-up beside a drain":                  11131,
+		"drain beside a replica that has just got room":       21958,
 		"task restart beside a lost task that is stopping":    581,
 		"activation of a worker after a run's start deadline": 15878,
 	} {
 		require.Nil(t, GenerateHistory(seed, WithWorkloads).Run(NewStatistics()), name)
 	}
+}
+
+func TestSecondTasksOfStartFirstUpdatesStayWithinTheQuota(t *testing.T) {
+	violation := GenerateHistory(29055, WithWorkloads).Run(NewStatistics())
+	require.True(t, violation == nil || violation.Kind == LimitExceeded, "%v", violation)
+	knownissue.ExpectFailure(t, "SEC-77", lo.Validate(violation == nil, "%v", violation))
 }

@@ -63,7 +63,22 @@ var workloadStepGroups = [][]string{
 	{"partition", "partition", "wait"}, {"crash"}, {"backup", "restore"}, {"reload snapshot"},
 }
 
-func generateWorkloadHistory(random *rand.Rand, level uint32) History {
+const workloadFocusInterval = 8
+
+// Every workloadFocusInterval-th history has only the steps and the kinds of services of one of these, whose interactions are otherwise rare.
+var workloadFocuses = []struct {
+	stepNames                         []string
+	jobProbability, globalProbability float64
+	capacityMillis                    uint32
+}{
+	{[]string{"backup", "restore", "rotate secret", "crash", "drain"}, 1, 0.3, 1000},
+	{[]string{"backup", "restore", "create", "priority"}, 0.6, 0, 1000},
+	{[]string{"release", "canary release", "rollback", "rollback", "rotate secret"}, 0, 0, 8000},
+	{[]string{"partition", "partition", "canary release", "wait"}, 0, 1, 8000},
+	{[]string{"job run", "label", "label", "crash", "constraint"}, 1, 1, 8000},
+}
+
+func generateWorkloadHistory(random *rand.Rand, level uint32, isFocused bool) History {
 	h := History{workload: &workloadProfile{
 		level: level, runtime: api.Runtime(random.IntN(len(api.Runtime_name))), workerCount: 2 + random.IntN(4), serviceCount: chooseValue(random, 1, 2, 3, 3, 4, 5),
 		capacityMillis: chooseValue[uint32](random, 1000, 1500, 2000, 8000), quotaMillis: chooseValue[uint32](random, 2000, 3000, 100_000),
@@ -73,6 +88,11 @@ func generateWorkloadHistory(random *rand.Rand, level uint32) History {
 	var names []string
 	for _, index := range random.Perm(len(workloadStepGroups))[:2+random.IntN(8)] {
 		names = append(names, workloadStepGroups[index]...)
+	}
+	if isFocused {
+		focus := chooseValue(random, workloadFocuses...)
+		names, h.workload.serviceCount, h.workload.workerCount = focus.stepNames, 2+random.IntN(2), 2+random.IntN(2)
+		h.workload.jobProbability, h.workload.globalProbability, h.workload.capacityMillis = focus.jobProbability, focus.globalProbability, focus.capacityMillis
 	}
 	promptProbability := chooseValue(random, 0.1, 0.4, 0.8)
 	addStep := func(name string) {

@@ -141,6 +141,11 @@ func (w *workloadWorld) checkRunOutcome(service *api.ServiceInfo, run *api.JobRu
 			reportViolation(FalseOutcome, "run %d of job %s has succeeded, and %d of its replicas have completed", run.Number, service.Spec.Name, completedCount)
 		}
 		return
+	case api.JobRunState_JOB_RUN_STATE_REPLACED:
+		// A job keeps only its last runs, so runs without an outcome displace a failure.
+		if !intent.hasSucceeded[image] {
+			delete(intent.hasSucceeded, image)
+		}
 	case api.JobRunState_JOB_RUN_STATE_FAILED:
 		if _, hasRun := intent.hasSucceeded[image]; !hasRun && uncompletedCount > 0 {
 			intent.hasSucceeded[image] = false

@@ -287,6 +287,7 @@ func (w *workloadWorld) rollBackService(service *api.ServiceInfo) outcome {
 		next := w.findService(name)
 		if rollback.GetRevision() == 0 {
 			w.checkRollbackTarget(next)
+			w.checkRollbackOfRotation(service, next)
 		}
 		if next.Spec.Task.Image != intent.image && rollback.GetRevision() == 0 {
 			intent.undoneImage, intent.restoredImage = intent.image, next.Spec.Task.Image
@@ -369,7 +370,13 @@ func (w *workloadWorld) rotateSecret() outcome {
 	}) {
 		signer = administratorKey
 	}
+	previous := w.services
 	return w.submitCommand(signer, func() {
+		for _, before := range previous {
+			if after := w.findService(before.Spec.Name); before.RolloutState == api.RolloutState_ROLLOUT_STATE_COMPLETED && after.Revision > before.Revision && !after.Spec.Job {
+				w.intents[before.Spec.Name].rotatedRevision = after.Revision
+			}
+		}
 		for _, t := range w.tasks {
 			t.isDisplaced = t.isDisplaced || signer == administratorKey
 		}
