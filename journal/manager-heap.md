@@ -47,6 +47,8 @@ A snapshot's write pauses after each 512 KiB instead of each 64 KiB, which remov
 
 ## When to collect
 
+[manager-collections](manager-collections.md) has replaced the sizes of the next paragraph.
+
 Above 160 MiB of live data, a mark phase is long enough that blocks queue. The headroom then grows by eight times the excess, up to `GOGC=300`, while the heap stays within 1,200 MiB. So 240 MiB are
 collected at 960 MiB instead of 480, a third as often. **That costs memory** from about five times the fleet on. The prototype measured 0.78 to 0.88 of the serial time with `GOGC=400`.
 
