@@ -85,8 +85,8 @@ func (p *directoryPoller) run(ctx context.Context) {
 	}
 }
 
-// acceptUpdates accepts first and the responses that wait behind it. The agent sends no poll meanwhile, so one that lacks
-// CPU time gets fewer updates with more changes each, and has no backlog when the CPU time returns.
+// acceptUpdates accepts first and the responses that wait behind it, and publishes one view. The agent sends no poll meanwhile, so one
+// that lacks CPU time gets fewer updates with more changes each, and has no backlog when the CPU time returns.
 func (p *directoryPoller) acceptUpdates(ctx context.Context, first directoryResponse) {
 	if slots := p.config.DirectorySlots; slots != nil {
 		select {
@@ -96,9 +96,17 @@ func (p *directoryPoller) acceptUpdates(ctx context.Context, first directoryResp
 			return
 		}
 	}
-	p.acceptUpdate(first)
+	hasChanged, lacksProof := p.acceptUpdate(first)
 	for range len(p.directoryResponses) {
-		p.acceptUpdate(<-p.directoryResponses)
+		isChange, isIncomplete := p.acceptUpdate(<-p.directoryResponses)
+		hasChanged, lacksProof = hasChanged || isChange, lacksProof || isIncomplete
+	}
+	if hasChanged {
+		p.publishView()
+		p.mirror.FinishRefreshes()
+	}
+	if lacksProof {
+		p.sendRequest()
 	}
 }
 
@@ -149,27 +157,24 @@ func (p *directoryPoller) sendRequest() {
 	}
 }
 
-func (p *directoryPoller) acceptUpdate(response directoryResponse) {
+// acceptUpdate applies response to the mirror. lacksProof is set if a proof must be requested again, without a base.
+func (p *directoryPoller) acceptUpdate(response directoryResponse) (hasChanged, lacksProof bool) {
 	// Without a lease, the manager set may have been replaced, and its keys mean nothing any more.
 	managers, _, hasLease := p.getAuthority()
 	if !hasLease {
-		return
+		return false, false
 	}
 	// Around a manager replacement, an honest manager's newest certificate can be of another epoch.
 	checkpoint, err := certificate.DecodeCheckpoint(response.update.GetCertificate().GetCheckpoint())
 	if err == nil && checkpoint.Epoch != managers.Epoch() {
-		return
+		return false, false
 	}
-	hasChanged, err := p.mirror.AcceptUpdate(response.update, managers)
-	if hasChanged {
-		p.publishView()
-		p.mirror.FinishRefreshes()
-	}
-	if errors.Is(err, directory.ErrUnknownReference) {
-		p.sendRequest()
-	} else if err != nil && !errors.Is(err, discovery.ErrOutdatedReference) {
+	hasChanged, err = p.mirror.AcceptUpdate(response.update, managers)
+	lacksProof = errors.Is(err, directory.ErrUnknownReference)
+	if err != nil && !lacksProof && !errors.Is(err, discovery.ErrOutdatedReference) {
 		p.recordInvalidUpdate(response.sender, err)
 	}
+	return hasChanged, lacksProof
 }
 
 // publishView stores the view before the consumer gets it, so that a restart does not bring back older endpoints.

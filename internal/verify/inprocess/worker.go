@@ -38,6 +38,8 @@ type Worker struct {
 	WrapDial func(transport.DialFunc) transport.DialFunc
 	// Endpoints, if set, receives the next agent's copies of the directory.
 	Endpoints discovery.Consumer
+	// DirectorySlots is the next agent's worker.Config.DirectorySlots.
+	DirectorySlots chan struct{}
 
 	cluster *Cluster
 	runner  runner
@@ -78,7 +80,7 @@ func (w *Worker) Start() error {
 	agent, err := worker.New(worker.Config{
 		Name: identity.Name, Key: identity.Key, Trust: identity.Trust, DataDirectory: w.DataDirectory, Driver: w.Driver,
 		Network: transport.NewNetwork(dial), Logger: w.cluster.config.Logger.With("node", w.Spec.Name), Metrics: metrics,
-		Endpoints: w.Endpoints,
+		Endpoints: w.Endpoints, DirectorySlots: w.DirectorySlots,
 	})
 	if err != nil {
 		return err

@@ -92,12 +92,12 @@ func (d *diffDecoder) applyEdits(n *Node, level int) *Node {
 		}
 		key := string(d.readBytes(d.readUvarint()))
 		if kind == editDelete {
-			n = n.Set(key, nil, nil)
+			n = n.setLeaf(key, nil, nil, true)
 			continue
 		}
 		// A nil value would delete a leaf without a nested trie.
 		value := append([]byte{}, d.readBytes(d.readUvarint())...)
-		n = n.Set(key, value, d.readNested(kind, n, key, level))
+		n = n.setLeaf(key, value, d.readNested(kind, n, key, level), true)
 	}
 }
 

@@ -20,7 +20,9 @@ func TestReplicaProvesWhatItsSourceDoesThroughRandomChanges(t *testing.T) {
 			source = setEntry(source, keys[:4-random.IntN(40)/13%4], [][]byte{nil, {}, {1}, {2}}[random.IntN(4)])
 		}
 		source.Seal(height)
+		previousReplica := replica
 		replica = lo.Must(ApplyDiff(replica, EncodeDiff(previous, source), source.GetHash(), height))
+		require.Equal(t, query.Prove(previous, 0), query.Prove(previousReplica, 0), "the previous version")
 		require.Equal(t, query.Prove(source, 0), query.Prove(replica, 0))
 		workerCopy = lo.Must(query.Verify(source.GetHash(), query.Prove(replica, height-1), workerCopy))
 	}
