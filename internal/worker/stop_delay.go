@@ -37,6 +37,10 @@ func (a *Agent) holdStopSignal(t *task) {
 		ctx, cancel := context.WithTimeout(a.launcher.ctx, api.MaxDefaultStopDelay)
 		defer cancel()
 		waitUntilUnused(ctx, taskID, healthyAt)
+		if a.launcher.ctx.Err() != nil {
+			// The agent is exiting, and can still run a pass. The next agent begins the hold again.
+			return
+		}
 		a.mutex.Lock()
 		defer a.mutex.Unlock()
 		t.awaitsSenders = false

@@ -67,3 +67,17 @@ func TestRemovedWorkerAwaitsNoSender(t *testing.T) {
 		t.Error("the stop of a task that awaits its senders must be due only on a removed worker")
 	}
 }
+
+func TestAgentThatExitsDuringAHoldSendsNoStopSignal(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, c *fakeCluster) {
+		c.startHoldingAgent(api.StopHoldFeatureLevel, &api.TaskSpec{}, time.Hour)
+		c.commit()
+		advanceClock(2 * driver.DefaultStopDelay)
+		c.stopAgent()
+		c.expectRunning(1)
+		// Passes run until the streams have closed, so any of them could send a signal that is due.
+		if c.agent.tasks[1].isStopDue(&workerpb.Assignment{}) {
+			t.Error("the end of Run has made the stop signal of task 1 due")
+		}
+	})
+}
