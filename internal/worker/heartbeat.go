@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"github.com/quorate/quorate/certificate"
-	"github.com/quorate/quorate/internal/wire/streampb"
 	"github.com/quorate/quorate/internal/wire/statepb"
+	"github.com/quorate/quorate/internal/wire/streampb"
 	"github.com/quorate/quorate/internal/wire/workerpb"
 )
 

@@ -199,7 +199,7 @@ func TestUnreadyRunThatNoHeartbeatListsFailsAtOnce(t *testing.T) {
 			advanceClock(100 * time.Millisecond)
 		}
 		advanceClock(time.Second)
-		require.Len(t, c.getLastHeartbeat(0).UnreadyTaskIds, statepb.MaxUnreadyTasks)
+		require.Len(t, c.getLastHeartbeat(1).UnreadyTaskIds, statepb.MaxUnreadyTasks)
 		require.False(t, c.getStatusUpdate(0, taskCount-1).GetFailing())
 		require.Equal(t, errUnreadyRun.Error(), c.getStatusUpdate(0, taskCount).GetMessage())
 	})

@@ -28,7 +28,7 @@ var shortageDescriptions = [shortageKindCount]string{
 // ExplainPending says why the pending tasks of a service fit on no worker. It is empty if there are none.
 func (sc *Scheduler) ExplainPending(s *store.Service) string {
 	if sc.store.CountReplicasAwaitingQuota(s) > 0 {
-		return fmt.Sprintf("the stopping tasks of the names that start with %q use up the quota", s.Quota.Prefix)
+		return stable.Sprintf("the stopping tasks of the names that start with %q use up the quota", s.Quota.Prefix)
 	}
 	if s.GetPendingCount() == 0 {
 		return ""
