@@ -9,7 +9,7 @@ Found by an independent tester of client histories (a model).
 **Fix.** A manager with a stale journal abandons its rejoin if a peer is rejoining too and evidence of this epoch names the manager itself. It is then the one faulty manager, and the protocol is safe whatever that one signs.
 A first version also required that no evidence names another manager. The tester's script, in which the managers equivocate in turn, still failed with it in 2 of 2 runs under load.
 
-**Tests.** `TestCommitsResumeAfterAnEquivocatingManagerRestartsBesideALostJournal`, three tests of its conditions in the same file, and three planted bugs.
+**Tests.** `TestCommitsResumeAfterAnEquivocatingManagerRestartsBesideALostJournal`, three tests of its conditions in the same file, and four planted bugs.
 
 **Cost.** A manager that was [rolled back](halt-10-rolled-back-image.md), and has already signed conflicting votes in this epoch, can be made to sign more by a faulty peer. Those are two faulty managers.
 

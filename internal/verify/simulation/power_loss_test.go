@@ -77,6 +77,18 @@ func TestJournalRotationKeepsFinalBlocksThatTheLogHasNotSynced(t *testing.T) {
 	}
 }
 
+// The log also syncs when one of its segments is full, which have 32 KiB in memory and 64 MiB on a disk. In some of the
+// runs, the journal has started two generations since then.
+func TestJournalRotationWaitsForASyncOfTheLog(t *testing.T) {
+	for commandCount := 10; commandCount <= 150; commandCount += 10 {
+		s := newScenario(t, 0)
+		s.tuning.JournalBytes = 1
+		s.startAllProcesses()
+		s.commitCommands(commandCount, 0, 1, 2, 3)
+		s.requireVoterRestartsAlone()
+	}
+}
+
 // The two managers that have voted for all blocks of the first epoch are replaced, and a third does not return.
 func TestClusterResumesAfterReplacementsAndAPowerLoss(t *testing.T) {
 	s := newScenario(t, 0)

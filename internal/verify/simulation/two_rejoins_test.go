@@ -70,19 +70,28 @@ func TestManagerWithoutEvidenceAgainstItKeepsRejoiningBesideAnother(t *testing.T
 }
 
 func TestEvidenceAgainstAnotherManagerEndsNoRejoin(t *testing.T) {
-	s := newScenarioWithFaultyZ(t, signSkipOfZ)
-	s.byzantine.script = func(sender *process, peer int, message *peerpb.PeerMessage) {
-		if message.Ping != nil {
-			message = message.CloneVT()
-			message.Ping.RejoinNonce, message.Ping.Commit = []byte("a nonce that Z does not need...."), nil
-			s.sendMessage(sender.machine, peer, message, 0)
-		}
+	for name, isJournalStale := range map[string]bool{"lost journal": false, "stale journal": true} {
+		t.Run(name, func(t *testing.T) {
+			s := newScenarioWithFaultyZ(t, signSkipOfZ)
+			oldKeys := s.machines[managerA].disk.copyDirectory(keyDirectoryPath)
+			s.commitCommands(3, managerA, managerB, managerC)
+			s.byzantine.script = func(sender *process, peer int, message *peerpb.PeerMessage) {
+				if message.Ping != nil {
+					message = message.CloneVT()
+					message.Ping.RejoinNonce, message.Ping.Commit = []byte("a nonce that Z does not need...."), nil
+					s.sendMessage(sender.machine, peer, message, 0)
+				}
+			}
+			s.loseJournalOfA()
+			if isJournalStale {
+				s.machines[managerA].disk.replaceDirectory(keyDirectoryPath, oldKeys)
+			}
+			s.startAllProcesses()
+			s.waitForPhase(managerA, node.PhaseRejoining)
+			s.runFor(livenessBound)
+			require.Equal(t, node.PhaseRejoining, s.machines[managerA].running.status.Phase)
+		})
 	}
-	s.loseJournalOfA()
-	s.startAllProcesses()
-	s.waitForPhase(managerA, node.PhaseRejoining)
-	s.runFor(livenessBound)
-	require.Equal(t, node.PhaseRejoining, s.machines[managerA].running.status.Phase)
 }
 
 func TestProvenFaultyManagerWithoutAJournalKeepsRejoining(t *testing.T) {
