@@ -19,8 +19,10 @@ import (
 const (
 	// stagedExtraction runs tar with its arguments if the image has the programs that must follow it.
 	stagedExtraction = `for name in mv rm; do command -v $name >/dev/null || { echo "the image lacks $name" >&2; exit 127; }; done; exec tar "$@"`
-	// maxRenameBatch keeps the arguments of one mv below the kernel's limit.
-	maxRenameBatch = 256
+	// maxPathBatch keeps the arguments of one mv or rm below the kernel's limit.
+	maxPathBatch = 256
+	// maxGroupCommands bounds the commands between two braces. A shell recurses once for each, and 25,000 can overflow its stack.
+	maxGroupCommands = 256
 	// stagingRemovalTimeout bounds the removal of the staging directories after a failed copy.
 	stagingRemovalTimeout = 5 * time.Second
 )
@@ -54,22 +56,29 @@ func (s *taskStaging) formatScript(directory string, installs bool) string {
 	if !path.IsAbs(directory) {
 		directory = "./" + directory
 	}
-	// The shell runs nothing of a script that lacks the closing brace.
-	var script strings.Builder
-	script.WriteString("{\n")
+	var commands, stagingPaths []string
 	for _, parent := range s.parents {
 		target := directory + "/" + parent
-		for batch := range slices.Chunk(s.fileNames[parent], maxRenameBatch) {
+		stagingPaths = append(stagingPaths, quoteForShell(target+s.directoryName))
+		for batch := range slices.Chunk(s.fileNames[parent], maxPathBatch) {
 			if !installs {
 				break
 			}
-			script.WriteString("mv -f")
+			var sources []string
 			for _, name := range batch {
-				script.WriteString(" " + quoteForShell(target+s.directoryName+"/"+name))
+				sources = append(sources, quoteForShell(target+s.directoryName+"/"+name))
 			}
-			script.WriteString(" " + quoteForShell(target) + "\n")
+			commands = append(commands, "mv -f "+strings.Join(sources, " ")+" "+quoteForShell(target))
 		}
-		script.WriteString("rm -rf " + quoteForShell(target+s.directoryName) + "\n")
+	}
+	for batch := range slices.Chunk(stagingPaths, maxPathBatch) {
+		commands = append(commands, "rm -rf "+strings.Join(batch, " "))
+	}
+	// The shell runs nothing of a script that lacks the last closing brace.
+	var script strings.Builder
+	script.WriteString("{\n")
+	for group := range slices.Chunk(commands, maxGroupCommands) {
+		script.WriteString("{\n" + strings.Join(group, "\n") + "\n}\n")
 	}
 	script.WriteString("}\n")
 	return script.String()
@@ -86,7 +95,8 @@ func (c *Client) finishStaging(
 			Stdin: strings.NewReader(staging.formatScript(directory, installs)), Stderr: messages,
 		})
 		if messages.finishLine(); err == nil && exitCode != 0 {
-			return fmt.Errorf("only a part of the files may have been replaced: %s", link.QuoteRemoteText(strings.TrimSpace(string(messages.failure.output))))
+			return fmt.Errorf("only a part of the files may have been replaced; sh in the task exited with %d: %s",
+				exitCode, link.QuoteRemoteText(strings.TrimSpace(string(messages.failure.output))))
 		}
 		return err
 	}
