@@ -5,7 +5,7 @@ var workloadBugs = []plantedBug{
 		name: "a stop-first move stops the last ready task", file: "internal/state/store/stop_obstacles.go",
 		original:    "countRecoveringReplicas(s, t) > 0",
 		replacement: "countRecoveringReplicas(s, t) < -1",
-		test:        "internal/verify/oracle TestWorkloadsKeepTheirPromises",
+		test:        "internal/state/orchestrator TestStopFirstDrainKeepsTheOnlyReadyTaskUntilAnotherIsReady",
 	},
 	{
 		name: "preemption takes the last ready task", file: "internal/state/store/stop_obstacles.go",
