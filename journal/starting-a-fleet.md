@@ -27,6 +27,7 @@ The counts are for one manager and 100,000 workers. They are single runs, scaled
 | After | 29 | 0 | 0 | 0 | 298,000; 112,000 |
 | Restart with tasks, before | not in 300 | 3.8 million | 33 million | 300 | 39,000; 39,000 |
 | After | 25 | 0 | 0 | 0 | 417,000; 112,000 |
+| After [TASK-240](bugs/task-240-restart-beside-frozen-concentrators.md) | 25 | 10,000 | 64,000 | 1 | 403,000; 111,000 |
 | End of a partition of 35 s, before | 33 | 191,000 | 1.5 million | 14 | 434,000; 129,000 |
 | After | 26 | 73,000 | 385,000 | 3 | 174,000; 108,000 |
 | Restart of the site after 60 s, before | 28 | 145,000 | 880,000 | 9 | 302,000; 124,000 |

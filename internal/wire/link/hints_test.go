@@ -2,6 +2,7 @@ package link_test
 
 import (
 	"context"
+	"fmt"
 	"io"
 	"strings"
 	"sync"
@@ -81,6 +82,24 @@ func TestWrongHintsDelayAWorkerOnlyBriefly(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestFrozenConcentratorsDoNotPostponeTheFallbackOfAWorkerWithTasks(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		epoch, m, startedAt := linktest.NewEpoch(t), &concentratedManager{streamAddresses: make(chan string, 1)}, time.Now()
+		m.serveEpoch(epoch, 2)
+		<-startLink(t, link.Config{
+			Trust: epoch.Trust, HasTasks: true, Concentrators: link.ConcentratorHints{epoch.GetAddress(0): {"frozen:1", "frozen:2"}},
+			Network: interceptedNetwork{m, func(ctx context.Context, address string) error {
+				if !strings.HasPrefix(address, "frozen") {
+					return nil
+				}
+				<-ctx.Done()
+				return fmt.Errorf("%w: %w", transport.ErrHandshakeDropped, ctx.Err())
+			}},
+		})
+		require.Equal(t, 5*time.Second, time.Since(startedAt))
+	})
 }
 
 func TestWorkerKeepsHintsOnlyOfConcentratorsThatItReaches(t *testing.T) {

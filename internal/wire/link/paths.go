@@ -137,7 +137,14 @@ func (s *pathSearch) recordFailure(path handshake, err error) {
 		}
 		s.hasWaited = true
 		// A concentrator that accepts the connection of a starting agent, and then is slow, probably has the whole fleet in its queue.
-		if s.concentrators.areHints && isHandshakeDropped(err) {
+		if !s.concentrators.areHints || !isHandshakeDropped(err) {
+			return
+		}
+		if !isTimeout(err) {
+			s.hasSeenFullQueue.Store(true)
+		}
+		// A frozen one causes timeouts too, but closes no connection. The postponement would then get a worker's tasks evicted.
+		if !s.config.HasTasks || s.hasSeenFullQueue.Load() {
 			s.outage.direct.postponeFirstAttempt()
 			s.outage.forwarding.postponeFirstAttempt()
 		}
