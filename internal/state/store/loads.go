@@ -48,19 +48,6 @@ type freeResources struct {
 	cpuMillis, memoryMiB resourcePlanes
 }
 
-// wordLookahead is the number of words by which a scan prefetches ahead.
-const wordLookahead = 8
-
-// prefetchPlanes loads the planes that the amounts of most workers have. f may be nil.
-func (f *freeResources) prefetchPlanes() {
-	const commonPlaneCount = 16
-	if f != nil {
-		prefetch.Object(&f.maximum)
-		prefetch.Slice(f.cpuMillis.planes[:commonPlaneCount])
-		prefetch.Slice(f.memoryMiB.planes[:commonPlaneCount])
-	}
-}
-
 // resourcePlanes holds the amounts of one resource in bit-sliced form.
 type resourcePlanes struct {
 	// planeCount is at least the number of planes that are not zero.
@@ -211,8 +198,7 @@ func (st *Store) getFreeResources(wordIndex uint32) *freeResources {
 // IndexFreeResources makes later calls of FilterByResources for these workers cheap. It writes the store.
 func (st *Store) IndexFreeResources(workers bitmap.Set) {
 	loads := &st.WorkerSets.workerLoads
-	for index, word := range workers {
-		loads.PrefetchTaskCounts(workers[min(index+wordLookahead, len(workers)-1)].Index)
+	for _, word := range workers {
 		if loads.rows.Get(word.Index).stale != 0 {
 			loads.free.Set(word.Index, st.getFreeResources(word.Index))
 			loads.editRow(word.Index).stale = 0
@@ -223,7 +209,6 @@ func (st *Store) IndexFreeResources(workers bitmap.Set) {
 // FilterByResources clears, in place, the workers that lack the CPU or the memory of demand.
 func (st *Store) FilterByResources(workers bitmap.Set, demand Resources) {
 	for index, word := range workers {
-		st.WorkerSets.free.Get(workers[min(index+wordLookahead, len(workers)-1)].Index).prefetchPlanes()
 		free := st.getFreeResources(word.Index)
 		if free.maximum.CPUMillis < demand.CPUMillis || free.maximum.MemoryMiB < demand.MemoryMiB {
 			workers[index].Bits = 0
