@@ -242,7 +242,7 @@ func (st *Store) SetConfig(s *Service, next *ServiceConfig) {
 	if next != nil {
 		next.prefetchRevisions()
 		st.deriveRunRevision(next)
-		next.maxStopMs = next.computeMaxStopMs(currentRules{st}.getMaxStopMs)
+		next.maxStopMs = next.computeMaxStopMs(getExtendedStopMs)
 		next.footprint, next.FallbackConstraints = measureSpecFootprint(next), s.Config.parseConstraints(next.Fallback.GetSpec())
 		next.Deployer = next.Revisions[len(next.Revisions)-1].GetDeployer()
 		next.publishedPorts = listPublishedPorts(slices.Collect(next.ListActiveSpecs())...)
