@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/time/rate"
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/quorate/quorate/api"
@@ -28,10 +29,14 @@ const directoryFieldNumber = 12
 type pollResources struct {
 	pollTime, directoryBytes *fairshare.Rate[certificate.PublicKey]
 	sentBytes, droppedPolls  prometheus.Counter
+	budget                   *updateBudget
+	forwardedPolls           *rate.Limiter
 }
 
 func newPollResources(monitor *fairshare.Monitor) *pollResources {
 	return &pollResources{
+		budget:         newUpdateBudget(readMachineCPUTimes),
+		forwardedPolls: rate.NewLimiter(maxForwardedPollRate, maxForwardedPollRate/5),
 		pollTime:       fairshare.NewRate[certificate.PublicKey](monitor.NewResource("worker_time"), pollTimeLimits),
 		directoryBytes: fairshare.NewRate[certificate.PublicKey](monitor.NewResource("directory_bytes"), directoryByteLimits),
 		sentBytes: prometheus.NewCounter(prometheus.CounterOpts{
@@ -39,7 +44,7 @@ func newPollResources(monitor *fairshare.Monitor) *pollResources {
 		}),
 		droppedPolls: prometheus.NewCounter(prometheus.CounterOpts{
 			Name: "quorate_concentrator_dropped_directory_requests_total",
-			Help: "Directory requests without a response, because their worker was above its rate or the queue was full.",
+			Help: "Directory requests without a response, because their worker was above its rate or the concentrator was overloaded.",
 		}),
 	}
 }
@@ -50,18 +55,14 @@ type poll struct {
 	request *workerpb.DirectoryRequest
 }
 
-// takePoll reports whether encoded is a poll to which the replica responds. It blocks while the worker is above its share.
+// takePoll reports whether encoded is a poll that the manager must not get. It blocks while the worker is above its share.
 func (r *directoryReplica) takePoll(ctx context.Context, reader *directoryReader, encoded []byte) (isTaken bool) {
 	if r.version.Load() == nil {
-		return false
+		return findPoll(encoded) != nil && !r.admitForwardedPoll()
 	}
 	request := decodePoll(encoded)
 	if request == nil {
 		return false
-	}
-	if !reader.hasPolled && request.MinHeight != 0 {
-		reader.hasPolled = true
-		reader.sender.stream.Send(&workerpb.WorkerResponse{AcceptsPollsWithHeartbeats: true})
 	}
 	cost := pollTime + link.EstimateMaxDecodeTime(len(encoded)) + time.Duration(len(request.Queries))*queryTime
 	if !r.tryStartPoll(poll{reader, request}) && reader.waitingRequest.Swap(request) == nil {
@@ -72,6 +73,15 @@ func (r *directoryReplica) takePoll(ctx context.Context, reader *directoryReader
 	}
 	_ = r.pollTime.ChargeAndWait(ctx, reader.sender.stream.PeerKey(), float64(cost))
 	return true
+}
+
+// admitForwardedPoll reports whether the manager gets a poll for which the replica has no directory, and starts a round.
+func (r *directoryReplica) admitForwardedPoll() (isAdmitted bool) {
+	r.pollSignal.Notify()
+	if isAdmitted = r.forwardedPolls.Allow(); !isAdmitted {
+		r.droppedPolls.Inc()
+	}
+	return isAdmitted
 }
 
 // tryStartPoll passes p to the builders if it needs no further round.
@@ -169,7 +179,10 @@ func consumeQueue[T any](ctx context.Context, queue <-chan T, handle func(T)) {
 
 func (r *directoryReplica) serveSmallPoll(reader *directoryReader) {
 	p := poll{reader, reader.smallRequest.Swap(nil)}
-	if r.scopes.deleteCurrentQueries(p.request); len(p.request.Queries) > 0 && !r.sendUpdate(p, maxSmallProofBytes) {
+	if r.scopes.deleteCurrentQueries(p.request); len(p.request.Queries) == 0 {
+		return
+	}
+	if !r.sendUpdate(p, maxSmallProofBytes) {
 		r.queuePoll(p, &reader.largeRequest, r.largePolls)
 	}
 }
@@ -187,6 +200,11 @@ func (r *directoryReplica) sendUpdate(p poll, maxProofBytes int) (isFinished boo
 		r.droppedPolls.Inc()
 		return true
 	}
+	if !r.budget.admitPoll(p.reader.droppedCount.Load(), time.Now()) {
+		p.reader.droppedCount.Add(1)
+		r.droppedPolls.Inc()
+		return true
+	}
 	response := directory.NewResponse(directory.Source{Root: version.root, Fleet: networks, WorkerKey: key}, p.request)
 	proofs, isSmall := response.BuildSmallProofs(maxProofBytes)
 	if len(proofs) == 0 {
@@ -197,6 +215,8 @@ func (r *directoryReplica) sendUpdate(p poll, maxProofBytes int) (isFinished boo
 	update := &workerpb.DirectoryUpdate{Certificate: header.Certificate, Root: header.Root, Path: header.Path, Proofs: proofs}
 	size := update.SizeVT()
 	r.directoryBytes.Charge(key, float64(size), time.Now())
+	r.budget.chargeUpdate(size)
+	p.reader.droppedCount.Store(0)
 	r.sentBytes.Add(float64(size))
 	p.reader.sender.sendUpdate(&builtUpdate{WorkerResponse: &workerpb.WorkerResponse{Directory: update}, response: response}, size)
 	return true

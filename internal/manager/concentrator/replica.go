@@ -111,7 +111,13 @@ func (r *directoryReplica) runRounds(ctx context.Context, link *trunk.Trunk, own
 			roundCount = streampb.MaxReplicaRequests
 		case len(rounds) > 0:
 		case response.Header == nil:
-			_ = wait.Sleep(ctx, replicaRetryInterval)
+			// The first poll shows that the directory has come into being.
+			_ = wait.Sleep(ctx, streampb.ReplicaInterval)
+			select {
+			case <-r.pollSignal:
+			case <-time.After(replicaRetryInterval):
+			case <-ctx.Done():
+			}
 		default:
 			_ = wait.Sleep(ctx, streampb.ReplicaInterval-time.Since(finished.startedAt))
 			r.pollSignal.Wait(ctx)

@@ -2,11 +2,13 @@ package concentrator
 
 import (
 	"bytes"
+	"slices"
 	"sync"
 	"time"
 
 	"google.golang.org/protobuf/encoding/protowire"
 
+	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/internal/wire/directory"
 	"github.com/quorate/quorate/internal/wire/link"
 	"github.com/quorate/quorate/internal/wire/transport"
@@ -37,6 +39,9 @@ func splitHeartbeat(encoded []byte) (heartbeat, remainder []byte) {
 // poll costs no packet of its own. The update waits for the reply, for at most maxUpdateDelay. The reply never waits.
 type updateSender struct {
 	stream *link.ServerStream
+
+	// hasForwarded belongs to the caller of forwardResponse.
+	hasForwarded bool
 
 	mutex       sync.Mutex
 	awaitsReply bool
@@ -91,8 +96,11 @@ func (s *updateSender) tryDelay(update *builtUpdate) (isPending bool) {
 	return true
 }
 
-// forwardResponse sends a message of the manager.
+// forwardResponse sends a message of the manager. The first one also invites the worker to send its polls with heartbeats.
 func (s *updateSender) forwardResponse(message *transport.Encoded) {
+	if !s.hasForwarded {
+		s.hasForwarded, message.Data = true, api.AppendEncoded(slices.Clip(message.Data), &workerpb.WorkerResponse{AcceptsPollsWithHeartbeats: true})
+	}
 	if length := measureHeartbeat(message.Data); length > 0 && length == len(message.Data) {
 		if update := s.takePending(); update != nil {
 			update.prefix = message.Data
