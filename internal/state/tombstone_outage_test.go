@@ -27,3 +27,12 @@ func TestTombstoneOfTheFirstBlockAfterAnOutageLasts24Hours(t *testing.T) {
 	c.advanceTime(1000)
 	require.Empty(t, c.listTombstoneNames("root", removedServices))
 }
+
+func TestOutageAfterARemovalExtendsItsTombstoneByAtMostAnHour(t *testing.T) {
+	c := newCluster(t)
+	c.applyOperations(buildDeploy("web", 0), buildRemoveService("web"))
+	c.jumpTime(25*hourMs - 1000)
+	require.Equal(t, []string{"web"}, c.listTombstoneNames("root", removedServices))
+	c.advanceTime(1000)
+	require.Empty(t, c.listTombstoneNames("root", removedServices))
+}

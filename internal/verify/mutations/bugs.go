@@ -196,8 +196,8 @@ var verificationBugs = []plantedBug{
 	},
 	{
 		name: "a snapshot restores no results index", file: "internal/state/session.go",
-		original:    "\t\ts.indexResult(key, result)\n\t}\n\treturn nil",
-		replacement: "\t\t_ = result\n\t}\n\treturn nil",
+		original:    "s.addUsage(key, s.indexResult(key, result))",
+		replacement: "_ = result",
 		test:        "internal/state TestStateFromASnapshotContinuesIdentically",
 	},
 
