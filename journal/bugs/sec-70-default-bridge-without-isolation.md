@@ -1,4 +1,4 @@
-# SEC-70: a worker without service networks ran its tasks without isolation
+# SEC-70: a worker without service networks ran its tasks without isolation (partly fixed)
 
 Found by a reader of the manual (a model).
 
@@ -20,3 +20,6 @@ A bridge for each task would not help there, because the machine forwards betwee
 
 **Cost.** One more request to the engine for each such task. Running containers stay as they are until they are replaced. An engine with `--ip-masq=false` or `--bridge=none` counts as one without a firewall, so an agent
 without service networks runs no task on it unless it has the network capabilities of the packaged unit. The rule outlasts its bridge until the next boot.
+
+**What remains.** An engine with live restore keeps the options of its default bridge if containers run during its restart. The agent then misses a change to `--iptables=false`, and new tasks reach each other once the engine's
+earlier rules are deleted. An independent tester (a model) found that, and attempted no fix. `scripts/reproduce SEC-70` runs `bridge-after-live-restore-is-open.sh`, which is expected to fail.
