@@ -168,7 +168,7 @@ func (st *Store) UpdateFootprint(s *Service, isDeleted bool) {
 		}
 		next.rebalanceSurge, next.stopping = measureRebalanceSurge(s, s.Replicas), measureStoppingExcess(s, &next)
 		// secondTaskCount has subtracted the lost tasks that are stopping, which are not among the assigned ones.
-		next.rebalanceSurge += uint32(max(secondTaskCount+int(s.Tasks.LostStopping)-int(next.maxSurge), 0))
+		next.rebalanceSurge += uint32(max(int64(secondTaskCount)+int64(s.Tasks.LostStopping)-int64(next.maxSurge), 0))
 		next.excessTasks = countExcessTasks(s, next.replicas)
 	}
 	if next == s.footprint {
