@@ -14,18 +14,21 @@ import (
 // directory shows that acknowledgement.
 type appliedTunnel struct {
 	kind atomic.Int32
-	// written is the setting that the kernel has had since writtenAt.
+	// written is the setting that the kernel has had since writtenAt. A deferred acknowledgement advances writtenAt.
 	written   api.TunnelKind
 	writtenAt time.Time
 }
 
 // recordWrite follows each successful write of the router for setting. The acknowledgement would close the previous tunnel, so
-// it waits while isPreviousInUse.
+// it waits while isPreviousInUse, and then until the worker has switched to the new one.
 func (t *appliedTunnel) recordWrite(setting api.TunnelKind, isPreviousInUse bool, now time.Time) {
 	if setting != t.written {
 		t.written, t.writtenAt = setting, now
 	}
-	if now.Sub(t.writtenAt) >= tunnelAcknowledgementDelay && !isPreviousInUse {
+	if isPreviousInUse && now.Sub(t.writtenAt) > transportSwitchDelay {
+		t.writtenAt = now.Add(-transportSwitchDelay)
+	}
+	if now.Sub(t.writtenAt) >= tunnelAcknowledgementDelay {
 		t.kind.Store(int32(setting))
 	}
 }

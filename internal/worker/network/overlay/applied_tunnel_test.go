@@ -2,6 +2,7 @@ package overlay
 
 import (
 	"encoding/json"
+	"errors"
 	"net/netip"
 	"testing"
 	"time"
@@ -9,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/internal/verify/knownissue"
 	"github.com/quorate/quorate/internal/wire/workerpb"
 	"github.com/quorate/quorate/internal/worker/network/peering"
 	"github.com/quorate/quorate/internal/worker/network/resolver"
@@ -130,4 +132,63 @@ func TestSenderWithAHeldRouteKeepsThePreviousTunnelUntilItHasTheNewOne(t *testin
 	requireTransport(wireGuardTransport, true, "this agent has restarted")
 	respond(next)
 	requireTransport(vxlanTransport, false, "the peer's agent has returned")
+}
+
+// changingWorker is one of two workers that have acknowledged WireGuard.
+type changingWorker struct {
+	peers   *peerSet
+	peer    *peer
+	applied appliedTunnel
+	now     time.Time
+}
+
+func newChangingWorker() *changingWorker {
+	route := makeRemoteRoute(1)
+	route.Tunnel = &api.WorkerTunnel{AppliedKind: api.TunnelKind_TUNNEL_KIND_WIREGUARD}
+	w := &changingWorker{peers: &peerSet{own: route, bySubnet: map[netip.Prefix]*peer{}}, peer: &peer{}, now: time.Unix(1e9, 0)}
+	w.peers.addPeer(w.peer, route)
+	w.runAgent(api.TunnelKind_TUNNEL_KIND_WIREGUARD, transportOverlap)
+	return w
+}
+
+func (w *changingWorker) runAgent(setting api.TunnelKind, duration time.Duration) {
+	w.peers.settings = &api.NetworkSettings{Tunnel: setting}
+	for deadline := w.now.Add(duration); w.now.Before(deadline); w.now = w.now.Add(checkInterval) {
+		w.peers.refreshTransport(w.peer, w.now)
+		w.applied.recordWrite(setting, w.peers.defersAcknowledgement, w.now)
+	}
+}
+
+// isAcceptedAfterUndo reports whether the peer of w, which has acknowledged nothing new, accepts its packets after a return to WireGuard.
+func (w *changingWorker) isAcceptedAfterUndo() bool {
+	receiver := newChangingWorker()
+	receiver.runAgent(api.TunnelKind_TUNNEL_KIND_VXLAN, transportOverlap)
+	receiver.runAgent(api.TunnelKind_TUNNEL_KIND_WIREGUARD, 2*transportOverlap)
+	return receiver.peer.uses(w.peer.sendTransport)
+}
+
+func TestWorkerSendsOnThePreviousTunnelWhileItDefersItsAcknowledgement(t *testing.T) {
+	const previous, next = api.TunnelKind_TUNNEL_KIND_WIREGUARD, api.TunnelKind_TUNNEL_KIND_VXLAN
+	w := newChangingWorker()
+	w.peers.defersAcknowledgement = true
+	w.runAgent(next, time.Minute)
+	require.True(t, w.isAcceptedAfterUndo())
+
+	w.peers.defersAcknowledgement = false
+	w.runAgent(next, checkInterval)
+	require.Equal(t, vxlanTransport, w.peer.sendTransport)
+	require.EqualValues(t, previous, w.applied.kind.Load(), "the acknowledgement must follow the switch")
+	w.runAgent(next, transportSwitchDelay)
+	require.EqualValues(t, next, w.applied.kind.Load())
+}
+
+func TestUndoneChangeKeepsAWorkerThatStoppedBeforeItsAcknowledgement(t *testing.T) {
+	w := newChangingWorker()
+	w.runAgent(api.TunnelKind_TUNNEL_KIND_VXLAN, tunnelAcknowledgementDelay-checkInterval)
+	require.EqualValues(t, api.TunnelKind_TUNNEL_KIND_WIREGUARD, w.applied.kind.Load())
+	var violation error
+	if !w.isAcceptedAfterUndo() {
+		violation = errors.New("the peer does not accept the tunnel on which the worker with the stopped agent sends")
+	}
+	knownissue.ExpectFailure(t, "NET-117", violation)
 }

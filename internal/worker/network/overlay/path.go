@@ -112,7 +112,8 @@ func (d *dataPath) update(ctx context.Context, changes inputs, isCheck bool) err
 		return err
 	}
 	d.respondToSenders(time.Now())
-	d.applied.recordWrite(d.peers.settings.GetTunnel(), d.peers.hasSenderOnPreviousTunnel(time.Now()), time.Now())
+	d.peers.defersAcknowledgement = d.peers.hasSenderOnPreviousTunnel(time.Now())
+	d.applied.recordWrite(d.peers.settings.GetTunnel(), d.peers.defersAcknowledgement, time.Now())
 	d.flows.removeAddresses(d.planner.balancers.staleAddresses)
 	clear(d.planner.balancers.staleAddresses)
 	return nil

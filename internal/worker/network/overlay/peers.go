@@ -105,6 +105,8 @@ type peerSet struct {
 
 	// recentSenders is the result of peering.Table.ListRecentSenders while a transport changes.
 	recentSenders map[peering.WorkerID]bool
+	// defersAcknowledgement is the result of hasSenderOnPreviousTunnel after the last write of the router.
+	defersAcknowledgement bool
 
 	// needsRefresh is set if routes are new, and refreshAt, unless zero, is when a transport changes.
 	needsRefresh bool

@@ -55,9 +55,11 @@ func (ps *peerSet) refreshTransport(p *peer, now time.Time) {
 			p.replacedAt[kind] = time.Time{}
 		}
 	}
+	// If the change is undone, peers accept only the tunnel that this worker has acknowledged, and its agent may have stopped by then.
+	keepsPrevious := ps.defersAcknowledgement && ps.isChangingTunnel() && p.sendTransport == pending
 	if p.isAwaited {
 		p.sendTransport = awaited
-	} else if now.Sub(p.changedAt) >= transportSwitchDelay || !p.uses(p.sendTransport) {
+	} else if now.Sub(p.changedAt) >= transportSwitchDelay && !keepsPrevious || !p.uses(p.sendTransport) {
 		p.sendTransport = p.transport
 	}
 	if p.isChanging() {

@@ -131,6 +131,12 @@ func (t *Table) applyFetchedRoutes(now time.Time) {
 	}
 }
 
+func (t *Table) requestHeldRoutes(now time.Time) {
+	for id := range t.held {
+		t.requested[id] = now
+	}
+}
+
 func (t *Table) dropRoute(id WorkerID) {
 	if t.held[id] != nil {
 		delete(t.held, id)

@@ -92,7 +92,7 @@ func (t *Table) GetVersion() uint64 { return t.version }
 
 // ApplyView takes the worker's current view. It reports whether ListSelections has gained a selection.
 func (t *Table) ApplyView(workerKey certificate.PublicKey, view discovery.View, now time.Time) (hasNewSelection bool) {
-	previous, wasOnDemand := t.view, t.IsOnDemand()
+	previous, wasOnDemand, previousTunnel := t.view, t.IsOnDemand(), t.header.GetSettings().GetTunnel()
 	t.ownID, t.view = WorkerID(workerKey[:]), view
 	if groups := view[RoutesSelection]; groups.GetHash() != previous[RoutesSelection].GetHash() {
 		t.header = decodeHeader(groups)
@@ -116,7 +116,12 @@ func (t *Table) ApplyView(workerKey certificate.PublicKey, view discovery.View, 
 	}
 	t.applyEndpoints(previous, view, now)
 	t.applyFetchedRoutes(now)
-	return t.applyRandomIDs(now) || !wasOnDemand
+	hasChangedTunnel := wasOnDemand && t.header.Settings.GetTunnel() != previousTunnel
+	if hasChangedTunnel {
+		// A held route may lack the acknowledgement of the previous tunnel, and its worker would then seem to have the new one.
+		t.requestHeldRoutes(now)
+	}
+	return t.applyRandomIDs(now) || !wasOnDemand || hasChangedTunnel
 }
 
 // decodeHeader returns nil unless groups, the content of RoutesSelection, says that routes are on demand.

@@ -261,3 +261,18 @@ func TestChangeFromAFullMeshKeepsItsRoutesUntilTheEndpointsHaveTheirs(t *testing
 	f.advance(unlistedTimeout, 2)
 	require.Equal(t, []string{"connected", "listed", "own"}, f.listAddresses())
 }
+
+func TestChangeOfTheTunnelFetchesTheHeldRoutesAgain(t *testing.T) {
+	f := newFixture(nil).enableRoutesOnDemand()
+	f.publishRoute(makeRoute(1, "outdated"))
+	f.introduce(1, 1)
+	f.poll()
+	f.publishRoute(makeRoute(1, "current"))
+	f.poll()
+	require.Equal(t, []string{"outdated"}, f.listAddresses())
+	settings := &api.NetworkSettings{AddressRange: testRange, HasRoutesOnDemand: true, Tunnel: api.TunnelKind_TUNNEL_KIND_VXLAN}
+	f.view = discovery.View{RoutesSelection: buildLeaf("0", api.Encode(&workerpb.DirectoryRoutes{Settings: settings}), nil)}
+	require.True(t, f.ApplyView(getKey(0), f.view, f.now), "the fetch must not wait for the next periodic poll")
+	f.poll()
+	require.Equal(t, []string{"current"}, f.listAddresses())
+}
