@@ -45,8 +45,8 @@ var workloadBugs = []plantedBug{
 	},
 	{
 		name: "a lost stopping task hides a second task from the quota", file: "internal/state/store/usage.go",
-		original:    "secondTaskCount+int(s.Tasks.LostStopping)",
-		replacement: "secondTaskCount",
+		original:    "int64(secondTaskCount)+int64(s.Tasks.LostStopping)",
+		replacement: "int64(secondTaskCount)",
 		test:        "internal/verify/oracle TestWorkloadsThatHaveShownBugs",
 	},
 }
