@@ -160,14 +160,18 @@ func TestRollbacksOfLargeSpecsAreBoundedInACommandAndABlock(t *testing.T) {
 		deploy.GetDeployService().Spec.Task.Env = []string{"A=" + strings.Repeat(letter, specKiB<<10)}
 		c.applyOperations(deploy)
 	}
-	// Each rollback undoes the previous one.
+	// Each rollback undoes the previous one, so all but the first must name their revision.
 	allowed := make([]*api.Operation, maxRevisionCost/(specKiB+1)+1)
 	for index := range allowed {
 		allowed[index] = buildRollbackTo("web", uint64(index+1))
 	}
-	rollback := buildRollbackTo("web", uint64(len(allowed)+1))
-	c.expectResult("root", api.ResultCode_RESULT_CODE_QUOTA_EXCEEDED, "separate commands", append(allowed, rollback)...)
-	results := c.executeBlock(nil, c.openSession("root").buildCommand(allowed...), c.openSession("root").buildCommand(rollback)).Results
+	unnamed, named := buildRollbackTo("web", 0), buildRollbackTo("web", uint64(len(allowed)+1))
+	allowed[0] = unnamed
+	for _, rollback := range []*api.Operation{unnamed, named} {
+		c.expectResult("root", api.ResultCode_RESULT_CODE_QUOTA_EXCEEDED, "separate commands", append(allowed, rollback)...)
+	}
+	results := c.executeBlock(nil, c.openSession("root").buildCommand(allowed...),
+		c.openSession("root").buildCommand(unnamed), c.openSession("root").buildCommand(named)).Results
 	if len(results) != 1 || results[0].Code != codeApplied {
 		t.Fatalf("results are %v, expected only the first command to apply", results)
 	}

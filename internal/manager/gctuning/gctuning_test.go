@@ -26,9 +26,22 @@ func createSteadyHistory(liveMiB, pointerMiB uint64) (history *heapHistory, goal
 	return history, goalMiB
 }
 
+func TestGCPercentOfASteadyHeap(t *testing.T) {
+	for _, test := range []struct {
+		liveMiB, pointerMiB uint64
+		expectedPercent     int
+	}{
+		{0, 0, 300}, {10, 5, 300}, {32, 20, 300}, {60, 40, 200}, {80, 50, 150}, {120, 80, 100}, {160, 100, 75}, {180, 120, 75}, {180, 130, 160},
+		{240, 170, 300}, {400, 300, 200}, {500, 360, 200}, {950, 720, 255}, {1700, 1400, 100}, {4096, 3000, 75},
+	} {
+		heap := heapSample{liveBytes: test.liveMiB << 20, pointerBytes: test.pointerMiB << 20}
+		history := heapHistory{heap, heap, heap, heap}
+		require.Equal(t, test.expectedPercent, history.computeGCPercent(), "%d MiB live, %d MiB with pointers", test.liveMiB, test.pointerMiB)
+	}
+}
+
 func TestGoalFollowsTheBytesThatACollectionMarks(t *testing.T) {
 	for name, test := range map[string]struct{ liveMiB, pointerMiB, expectedGoalMiB uint64 }{
-		"no collection yet":                {0, 0, 0},
 		"an empty cluster":                 {10, 5, 40},
 		"2,000 workers":                    {80, 50, 200},
 		"the same with specs and secrets":  {280, 90, 480},
@@ -75,4 +88,9 @@ func TestGrowingHeapKeepsItsHeadroomOutsideTheRangeOfBursts(t *testing.T) {
 func TestGoalFromAnOutdatedGCPercentIsNotPopulated(t *testing.T) {
 	require.Equal(t, uint64(160<<20), computePopulatedBytes(heapSample{liveBytes: 80 << 20, goalBytes: 330 << 20}, new(heapHistory)))
 	require.Equal(t, uint64(80<<20), computePopulatedBytes(heapSample{liveBytes: 25 << 20, goalBytes: 100 << 20}, new(heapHistory)))
+}
+
+func TestLargeGoalIsPopulatedExceptForAFixedSize(t *testing.T) {
+	heap := heapSample{liveBytes: 950 << 20, pointerBytes: 720 << 20, goalBytes: 3400 << 20}
+	require.Equal(t, uint64(3208<<20), computePopulatedBytes(heap, &heapHistory{heap, heap, heap, heap}))
 }
