@@ -33,6 +33,13 @@ func addMount(service *api.ServiceSpec, mount *api.Mount) *api.ServiceSpec {
 	return service
 }
 
+// makeRoleSpec returns the service shop_name with a generated volume and variables.
+func makeRoleSpec(name, statedName string, variables ...string) *api.ServiceSpec {
+	service := makeImageVolumeSpec("shop", name, "postgres", statedName, "/data")
+	service.Task.Env = variables
+	return service
+}
+
 // tryDeployWithRemovals removes the services with removedNames and deploys services in one command.
 func (s *simulation) tryDeployWithRemovals(removedNames []string, services ...*api.ServiceSpec) error {
 	var changes []ServiceChange
@@ -209,33 +216,19 @@ func TestSuccessorMustStateWhetherItGetsAGeneratedVolume(t *testing.T) {
 	database, names := listSpecs(makeSpec("shop", "db", "postgres", "", "/data")), []string{"shop_db"}
 	disposable := &api.Mount{Target: "/data", Scope: api.MountScope_MOUNT_SCOPE_DISPOSABLE}
 	pair := listSpecs(makeSpec("shop", "a", "postgres:16", "", "/data"), makeSpec("shop", "b", "redis:7", "", "/data"))
-	// makeTwin differs from the other twins only in its label and its network, which has its name as an alias.
-	makeTwin := func(name, image, role, networkName, statedName string) *api.ServiceSpec {
-		service := makeSpec("shop", name, image, statedName, "/data")
-		service.Labels = append(service.Labels, &api.Label{Key: "role", Value: role})
-		service.Task.Networks = []*api.NetworkAttachment{{Name: networkName, Aliases: []string{name}}}
+	makeLimitedSpec := func(name string, memoryMiB uint64) *api.ServiceSpec {
+		service := makeSpec("shop", name, "app:1", "", "/data")
+		service.Task.Container.MemoryLimitBytes = memoryMiB << 20
 		return service
 	}
-	twins := listSpecs(makeTwin("a", "postgres:16", "orders", "back", ""), makeTwin("b", "postgres:16", "users", "back", ""))
+	environments := listSpecs(makeSpec("shop", "production", "app:1", "", "/data"), makeSpec("shop", "staging", "app:2", "", "/data"))
+	promoted := makeSpec("shop", "production", "app:2", "", "/data")
 	runIdentityCases(t, map[string]identityCase{
-		"exchanged names of twins, with a new tag": {
-			existing: twins, deployed: listSpecs(makeTwin("b", "postgres:17", "orders", "back", ""), makeTwin("a", "postgres:17", "users", "back", "")),
-			message: `service "shop_a" has used with this program and another of these settings`, keepsData: true,
-			remedy: listSpecs(makeTwin("b", "postgres:17", "orders", "back", "shop_a"), makeTwin("a", "postgres:17", "users", "back", "shop_b")),
-		},
-		"exchanged names of twins on two networks": {
-			existing: listSpecs(makeTwin("a", "postgres", "db", "front", ""), makeTwin("b", "postgres", "db", "back", "")),
-			deployed: listSpecs(makeTwin("b", "postgres", "db", "front", ""), makeTwin("a", "postgres", "db", "back", "")),
-			message:  "another of these settings", keepsData: true,
-			remedy: listSpecs(makeTwin("b", "postgres", "db", "front", "shop_a"), makeTwin("a", "postgres", "db", "back", "shop_b")),
-		},
-		"twin takes the name of a removed one": {
-			existing: twins, pruned: []string{"shop_a"}, deployed: listSpecs(makeTwin("b", "postgres:16", "orders", "back", "")),
-			message: `service "shop_a" has used`, remedy: listSpecs(makeTwin("b", "postgres:16", "orders", "back", "shop_b")),
-		},
-		"update of both twins, and a third": {
-			existing: twins,
-			deployed: listSpecs(makeTwin("a", "postgres:17", "orders", "data", ""), makeTwin("b", "postgres:17", "accounts", "data", ""), makeTwin("c", "postgres:17", "mail", "data", "")),
+		"previous tag of another service": {existing: environments, deployed: listSpecs(promoted, makeSpec("shop", "staging", "app:3", "", "/data"))},
+		"tag of a pruned service":         {existing: environments, pruned: []string{"shop_staging"}, deployed: listSpecs(promoted)},
+		"new service at the previous tag": {existing: environments[:1], deployed: listSpecs(promoted, makeSpec("shop", "old", "app:1", "", "/data"))},
+		"doubled memory limits": {
+			existing: listSpecs(makeLimitedSpec("a", 64), makeLimitedSpec("b", 128)), deployed: listSpecs(makeLimitedSpec("a", 128), makeLimitedSpec("b", 256)),
 		},
 		"later rename, and a version without the path": {
 			existing: database, removed: names, deployed: listSpecs(makeSpec("shop", "new", "postgres:18", "", "/var")),
@@ -261,6 +254,11 @@ func TestSuccessorMustStateWhetherItGetsAGeneratedVolume(t *testing.T) {
 			existing: pair, deployed: listSpecs(makeSpec("shop", "b", "postgres:16", "", "/data"), makeSpec("shop", "a", "redis:7", "", "/data")),
 			message: `service "shop_a" has used with this image`, keepsData: true,
 			remedy: listSpecs(makeSpec("shop", "b", "postgres:16", "shop_a", "/data"), makeSpec("shop", "a", "redis:7", "shop_b", "/data")),
+		},
+		"previous environment of another service": {
+			existing: listSpecs(makeRoleSpec("a", "", "V=1"), makeRoleSpec("b", "", "V=2")), deployed: listSpecs(makeRoleSpec("a", "", "V=2"), makeRoleSpec("b", "", "V=3")),
+			message: `with "` + api.FormatImageVolumeName("shop_a", "/data") + `" for this service's own volume`, keepsData: true,
+			remedy: listSpecs(makeRoleSpec("a", "shop_a", "V=2"), makeRoleSpec("b", "", "V=3")),
 		},
 		"new tags":              {existing: pair, deployed: listSpecs(makeSpec("shop", "a", "postgres:17", "", "/data"), makeSpec("shop", "b", "redis:8", "", "/data"))},
 		"same name and path":    {existing: database, removed: names, deployed: database},
