@@ -4,11 +4,13 @@ import (
 	"io"
 	"net"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/samber/lo"
 	"github.com/stretchr/testify/require"
 
+	"github.com/quorate/quorate/internal/verify/knownissue"
 	"github.com/quorate/quorate/internal/verify/lab/byzantine"
 )
 
@@ -51,4 +53,21 @@ func TestOutputOfATaskThatExitsWhileItsLogServerIsDownIsKept(t *testing.T) {
 	f.waitForOutput("service ps report", "exit status 3")
 	f.expectExitCode("quorate service logs --raw report | tr -s 0 | sort", 0, "^07\nerror\nfirst\n$")
 	f.expectExitCode("quorate service logs --raw report | wc -c", 0, "^40013\n$")
+}
+
+func TestOutputThatATaskWritesWhileItsLogServerIsDownIsKept(t *testing.T) {
+	f := newFixture(t, 1)
+	f.pushBusybox()
+	socketPath := filepath.Join(t.TempDir(), "s")
+	syslog := lo.Must(net.ListenPacket("unixgram", socketPath))
+	f.expectSuccess("grant add report log-driver:syslog", "")
+	f.expectExitCode("quorate service create --name report --update-monitor 100ms --restart-condition none --log-driver syslog --log-opt syslog-address=unixgram://"+socketPath+
+		` REGISTRY/busybox sh -c 'echo first; until [ -e /tmp/exit ]; do sleep 0.1; done; echo last; exit 3'`, 0, "")
+	f.waitForOutput("service logs --raw report", "first")
+	require.NoError(t, syslog.Close())
+	_ = f.newShellCommand("quorate task exec report.1 sh -c ': >/tmp/exit'").Run()
+	f.waitForOutput("service ps report", "exit status 3")
+	output, err := f.runCommand("service logs --raw report")
+	require.NoError(t, err)
+	knownissue.ExpectFailure(t, "LOSS-125", lo.Validate(strings.Contains(output, "last"), "the log is %q, expected the line of the outage too", output))
 }

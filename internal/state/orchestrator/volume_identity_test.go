@@ -223,10 +223,22 @@ func TestSuccessorMustStateWhetherItGetsAGeneratedVolume(t *testing.T) {
 	}
 	environments := listSpecs(makeSpec("shop", "production", "app:1", "", "/data"), makeSpec("shop", "staging", "app:2", "", "/data"))
 	promoted := makeSpec("shop", "production", "app:2", "", "/data")
+	roles, roleNames := listSpecs(makeRoleSpec("a", "", "V=1"), makeRoleSpec("b", "", "V=2")), []string{"shop_a", "shop_b"}
+	exchangedRoles := listSpecs(makeRoleSpec("b", "shop_a", "V=1"), makeRoleSpec("a", "shop_b", "V=2"))
 	runIdentityCases(t, map[string]identityCase{
-		"previous tag of another service": {existing: environments, deployed: listSpecs(promoted, makeSpec("shop", "staging", "app:3", "", "/data"))},
-		"tag of a pruned service":         {existing: environments, pruned: []string{"shop_staging"}, deployed: listSpecs(promoted)},
-		"new service at the previous tag": {existing: environments[:1], deployed: listSpecs(promoted, makeSpec("shop", "old", "app:1", "", "/data"))},
+		"exchanged names after a removal": {
+			existing: roles, removed: roleNames, deployed: listSpecs(makeRoleSpec("b", "", "V=1"), makeRoleSpec("a", "", "V=2")),
+			message: `the removed service "shop_a" has used with this image`, remedy: exchangedRoles, keepsData: true,
+		},
+		"exchanged environments after a removal": {
+			existing: roles, removed: roleNames, deployed: listSpecs(makeRoleSpec("a", "", "V=2"), makeRoleSpec("b", "", "V=1")),
+			message: "for this service's own volume", remedy: listSpecs(makeRoleSpec("a", "shop_a", "V=2"), makeRoleSpec("b", "shop_b", "V=1")), keepsData: true,
+		},
+		"same names after a removal":       {existing: roles, removed: roleNames, deployed: roles},
+		"new environments after a removal": {existing: roles, removed: roleNames, deployed: listSpecs(makeRoleSpec("a", "", "V=2"), makeRoleSpec("b", "", "V=3"))},
+		"previous tag of another service":  {existing: environments, deployed: listSpecs(promoted, makeSpec("shop", "staging", "app:3", "", "/data"))},
+		"tag of a pruned service":          {existing: environments, pruned: []string{"shop_staging"}, deployed: listSpecs(promoted)},
+		"new service at the previous tag":  {existing: environments[:1], deployed: listSpecs(promoted, makeSpec("shop", "old", "app:1", "", "/data"))},
 		"doubled memory limits": {
 			existing: listSpecs(makeLimitedSpec("a", 64), makeLimitedSpec("b", 128)), deployed: listSpecs(makeLimitedSpec("a", 128), makeLimitedSpec("b", 256)),
 		},
@@ -256,7 +268,7 @@ func TestSuccessorMustStateWhetherItGetsAGeneratedVolume(t *testing.T) {
 			remedy: listSpecs(makeSpec("shop", "b", "postgres:16", "shop_a", "/data"), makeSpec("shop", "a", "redis:7", "shop_b", "/data")),
 		},
 		"previous environment of another service": {
-			existing: listSpecs(makeRoleSpec("a", "", "V=1"), makeRoleSpec("b", "", "V=2")), deployed: listSpecs(makeRoleSpec("a", "", "V=2"), makeRoleSpec("b", "", "V=3")),
+			existing: roles, deployed: listSpecs(makeRoleSpec("a", "", "V=2"), makeRoleSpec("b", "", "V=3")),
 			message: `with "` + api.FormatImageVolumeName("shop_a", "/data") + `" for this service's own volume`, keepsData: true,
 			remedy: listSpecs(makeRoleSpec("a", "shop_a", "V=2"), makeRoleSpec("b", "", "V=3")),
 		},

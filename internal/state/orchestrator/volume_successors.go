@@ -31,15 +31,20 @@ func (o *Orchestrator) MayAbandonVolumes(service *api.ServiceSpec) bool {
 	return false
 }
 
-// recordRepository stores the repository of the removed service s in the first of each of its generated volumes.
+// recordRepository stores the repository and the program hash of the removed service s in the first of each of its generated volumes.
 func (o objectRules) recordRepository(s *store.Service) {
 	if o.store.IsBelowLevel6() {
 		return
 	}
+	var programHash []byte
 	for _, b := range s.Config.Bindings {
 		v := o.store.Catalog.FindFirstVolume(b.Pattern)
 		if v != nil && v.Definition.Kind == api.VolumeKind_VOLUME_KIND_IMAGE_PATH && b.IsWriter {
+			if programHash == nil {
+				programHash = hashProgram(encodeProgram(s))
+			}
 			next := v.CloneRecord()
+			next.LastProgramHash = programHash
 			next.LastRepository, next.LastStack = s.Config.Spec.GetTask().GetRepository(), s.Config.Spec.GetStack()
 			o.store.WriteVolume(next)
 		}
@@ -72,7 +77,7 @@ func (o objectRules) checkSuccessors(before *store.Store, changes []ServiceChang
 			return err
 		}
 	}
-	err := cmp.Or(a.checkRemovedServices(transitions, created), a.checkExchanges(transitions))
+	err := cmp.Or(a.checkRemovedServices(transitions, created), a.checkExchanges(transitions), a.checkRecreatedServices(created))
 	for index := 0; err == nil && index < len(created); index++ {
 		err = a.checkRepository(created[index])
 	}

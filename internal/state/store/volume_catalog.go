@@ -114,7 +114,7 @@ func (v *VolumeObject) GetName() string {
 func (v *VolumeObject) CloneRecord() *statepb.VolumeRecord {
 	return &statepb.VolumeRecord{
 		Id: v.Id, Definition: v.Definition, WriterServiceIds: v.WriterServiceIds, Users: v.Users, IsReported: v.IsReported,
-		LastRepository: v.LastRepository, LastStack: v.LastStack,
+		LastRepository: v.LastRepository, LastStack: v.LastStack, LastProgramHash: v.LastProgramHash,
 	}
 }
 

@@ -258,6 +258,11 @@ func (m *VolumeRecord) CloneVT() *VolumeRecord {
 		}
 		r.Users = tmpContainer
 	}
+	if rhs := m.LastProgramHash; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.LastProgramHash = tmpBytes
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -897,6 +902,9 @@ func (this *VolumeRecord) EqualVT(that *VolumeRecord) bool {
 		return false
 	}
 	if this.LastStack != that.LastStack {
+		return false
+	}
+	if string(this.LastProgramHash) != string(that.LastProgramHash) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1989,6 +1997,15 @@ func (m *VolumeRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.LastProgramHash) > 0 {
+		i -= len(m.LastProgramHash)
+		copy(dAtA[i:], m.LastProgramHash)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.LastProgramHash)))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0x8a
 	}
 	if len(m.LastStack) > 0 {
 		i -= len(m.LastStack)
@@ -3173,6 +3190,10 @@ func (m *VolumeRecord) SizeVT() (n int) {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	l = len(m.LastStack)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	l = len(m.LastProgramHash)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
@@ -5444,6 +5465,40 @@ func (m *VolumeRecord) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.LastStack = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 33:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastProgramHash", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.LastProgramHash = append(m.LastProgramHash[:0], dAtA[iNdEx:postIndex]...)
+			if m.LastProgramHash == nil {
+				m.LastProgramHash = []byte{}
+			}
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
