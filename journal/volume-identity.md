@@ -15,4 +15,5 @@ another stack, and an exchange of names. Each let a replica start empty or besid
 | What `volume rm` may delete | An engine's volume with a worker's label. | A flag in the marker, which the existing markers lack. |
 
 **What remains.** A service that gets another name and an image of another repository without the path, in a later command than the removal, has nothing in common with the old one, and starts without its data. The old volume remains.
+[LOSS-113](bugs/loss-113-successor-drops-image-volume.md) and [LOSS-131](bugs/loss-131-generated-volume-follows-the-name.md) list the other renames that look like ordinary commands.
 A named volume such as `shop_data` also changes with its stack's name, as in Swarm.

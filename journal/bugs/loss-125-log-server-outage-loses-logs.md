@@ -18,3 +18,6 @@ Keeping the container until the server returns would need no files. Each restart
 
 **What remains.** An agent with neither root nor `CAP_DAC_OVERRIDE`, or without the engine's data directory, still loses the unread lines after a longer outage. `TestOutputOutlastsALongOutageOfTheLogServer` is expected to fail.
 The engine does not cache a line that the log driver has failed to send, so the lines that a task writes during the outage reach neither the server nor the agent.
+That also holds for an agent that is root, and `service logs` has no warning. An independent tester of volumes and logs (a model) found 201 of 300 lines, and all of them with the option `mode=non-blocking`.
+`TestOutputThatATaskWritesWhileItsLogServerIsDownIsKept` is expected to fail. No fix was built. That mode cannot be the default, because its buffer drops lines for a slow server, and a task can make it
+[exceed its size](../../docs/internals/docker-driver.md#probes-and-logs). The agent would have to read each task's output beside the log driver.
