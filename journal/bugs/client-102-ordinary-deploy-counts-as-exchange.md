@@ -7,7 +7,7 @@ gets a newer one, or when memory limits of 64 and 128 MiB are both doubled. The 
 
 **Cause.** The check took any setting that passed from one service to another for a sign of exchanged names.
 
-**Fix.** That check is removed. No narrower one is exact, because even two services that exchange their tags or labels may only be updated. The error of the remaining checks offers the service's own volume first.
+**Fix.** Commit 86c57d10 removes that check. No narrower one is exact, because even two services that exchange their tags or labels may only be updated. The error of the remaining checks offers the service's own volume first.
 
 **Cost.** Services with one program can again exchange their names unnoticed, which LOSS-131 records.
 

@@ -16,7 +16,7 @@ A deploy that only passes the command or the environment from one service to ano
 environment, in its generated volumes. A command that creates two such services again, each with exactly the other's program, is rejected until their mounts state `volume`. A removal below level 6 has stored no hash.
 
 **A fix that was undone.** Commits 509696de and a0e651f9 compared all other settings of services with one program, and rejected a command in which one gained a setting that another lost. That rejected ordinary deploys
-([CLIENT-102](client-102-ordinary-deploy-counts-as-exchange.md)), and was undone.
+([CLIENT-102](client-102-ordinary-deploy-counts-as-exchange.md)), and commit 86c57d10 undid it.
 
 **Test.** `TestSuccessorMustStateWhetherItGetsAGeneratedVolume`.
 
