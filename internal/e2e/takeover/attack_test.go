@@ -14,6 +14,7 @@ import (
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/client"
+	"github.com/quorate/quorate/internal/manager/timestamp"
 	"github.com/quorate/quorate/internal/verify/lab/byzantine"
 	"github.com/quorate/quorate/internal/wire/link"
 	"github.com/quorate/quorate/internal/wire/peerpb"
@@ -63,7 +64,13 @@ func newScaleOperation(replicas uint32) *api.Operation {
 // those blocks and found it invalid for a reason that contains expectedReason.
 func (s *scenario) proposeCommands(expectedReason string, commands ...*api.SignedCommand) {
 	s.t.Helper()
-	s.forgedPayload.Store(&statepb.Payload{Commands: commands})
+	s.proposePayload(expectedReason, &statepb.Payload{Commands: commands})
+}
+
+// proposePayload is proposeCommands for a payload that may have timestamps too.
+func (s *scenario) proposePayload(expectedReason string, payload *statepb.Payload) {
+	s.t.Helper()
+	s.forgedPayload.Store(payload)
 	defer s.forgedPayload.Store(nil)
 	s.WaitUntil(func(context.Context) error {
 		var restartedManagers []int
@@ -73,7 +80,7 @@ func (s *scenario) proposeCommands(expectedReason string, commands ...*api.Signe
 					continue
 				}
 				isExpected := strings.Contains(peer.Suspicion, expectedReason)
-				for _, command := range commands {
+				for _, command := range payload.Commands {
 					if isExpected && strings.Contains(peer.Suspicion, certificate.HashCommand(command.Command).String()) {
 						return nil
 					}
@@ -139,8 +146,19 @@ func (s *scenario) enrolNode() {
 	join := &api.Operation{Kind: &api.Operation_JoinWorker{JoinWorker: &api.JoinWorker{Spec: newWorkerSpec("attacker", certificate.GenerateKey())}}}
 	forged := s.signSession(token.Key.Public(), s.stolenKeys.Signing, join)[0]
 	forged.Signature = recorded.Signature
-	s.proposeCommands("is not signed by", forged)
+	payload := &statepb.Payload{Commands: []*api.SignedCommand{forged}, Timestamps: []*statepb.CommandTimestamp{s.signTimestamp(stolenIndex, forged)}}
+	s.proposePayload("lacks timestamps of 2 managers", payload)
+
+	// No honest manager would sign this timestamp. It lets the block reach the check of the command's signature.
+	payload = payload.CloneVT()
+	payload.Timestamps = append(payload.Timestamps, s.signTimestamp(0, forged))
+	s.proposePayload("is not signed by", payload)
 	s.requireUnharmed(1)
+}
+
+func (s *scenario) signTimestamp(managerIndex int, command *api.SignedCommand) *statepb.CommandTimestamp {
+	signer := timestamp.Signer{Managers: s.Trust.Current(), Index: managerIndex, Key: s.loadKeys(s.Managers[managerIndex]).Signing}
+	return signer.SignCommands(time.Now().UnixMilli(), []certificate.Hash{certificate.HashCommand(command.Command)})
 }
 
 // scaleUnderBehavior scales a service up and down, and reads it back, until the faulty manager has taken action minCount
