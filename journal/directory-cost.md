@@ -57,6 +57,8 @@ first poll on each stream travelled alone, and all polls went to the managers fo
 Commit `4375c349` changes those three. Its budget counts bytes, because the elapsed time of a preempted builder would throttle a small fleet. It follows `/proc/stat`, because we had no measurement from which to choose a threshold for
 the scheduler's delay. It drops polls instead of queueing them, since a late update needs packets of its own, and the worker has asked the next manager by then. `TestUpdatesLeaveTheMachineIdleTimeAndUseTheRest` checks it against a model of a machine.
 
+**That did not end the collapse.** In the next run, the builders had 2% of a concentrator's profile of the setup instead of 11%, but the machines were still only 4% idle, and workers lost their leases. Handshakes had 34% of that profile, collections 11% and the diffs 8%.
+
 ## Agents that lack CPU time
 
 [HALT-129](bugs/halt-129-polls-never-back-off.md) has the cause. In these alternating runs, signals limit one process with 500 of 650 agents to 0.35 core for the 20 s of the load (seed 7004, 130 commands/s, one concentrator for each manager).
