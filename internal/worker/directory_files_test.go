@@ -99,9 +99,9 @@ func TestRestartKeepsTheEndpointsWhateverTheDiskHolds(t *testing.T) {
 		c.startAgent()
 		dataPath := &fakeDataPath{runtimeDirectory: t.TempDir()}
 		p := c.createPoller(dataPath)
-		p.acceptUpdate(c.createDirectoryUpdate(10, "old"))
+		p.acceptUpdates(t.Context(), c.createDirectoryUpdate(10, "old"))
 		outdated := <-p.files.unwritten
-		p.acceptUpdate(c.createDirectoryUpdate(11, "new"))
+		p.acceptUpdates(t.Context(), c.createDirectoryUpdate(11, "new"))
 		require.Len(t, dataPath.views, 2, "the views wait for the disk")
 		expected := dataPath.views[1][backendSelection].GetHash()
 
@@ -123,7 +123,7 @@ func TestRefreshWaitsForACopyAsNewAsTheAssignment(t *testing.T) {
 		c.startAgent()
 		dataPath := &fakeDataPath{runtimeDirectory: t.TempDir()}
 		p := c.createPoller(dataPath)
-		p.acceptUpdate(c.createDirectoryUpdate(10, "web"))
+		p.acceptUpdates(t.Context(), c.createDirectoryUpdate(10, "web"))
 		c.height = 19
 		c.commit(1)
 		time.Sleep(time.Second)
@@ -139,7 +139,7 @@ func TestRefreshWaitsForACopyAsNewAsTheAssignment(t *testing.T) {
 				t.Fatalf("the refresh has finished before height %d", height)
 			default:
 			}
-			p.acceptUpdate(c.createDirectoryUpdate(height, "web"))
+			p.acceptUpdates(t.Context(), c.createDirectoryUpdate(height, "web"))
 		}
 		<-refresh.Done
 		require.NotEmpty(t, p.mirror.CreateRequest().Queries[0].Digest)
@@ -151,9 +151,9 @@ func TestRestartPrefersADurableFileThatAnEarlierReleaseHasUpdated(t *testing.T) 
 		c.startAgent()
 		dataPath := &fakeDataPath{runtimeDirectory: t.TempDir()}
 		p := c.createPoller(dataPath)
-		p.acceptUpdate(c.createDirectoryUpdate(10, "old"))
+		p.acceptUpdates(t.Context(), c.createDirectoryUpdate(10, "old"))
 		p.files.runtimePath = ""
-		p.acceptUpdate(c.createDirectoryUpdate(11, "new"))
+		p.acceptUpdates(t.Context(), c.createDirectoryUpdate(11, "new"))
 		require.NoError(t, os.WriteFile(p.files.durablePath, <-p.files.unwritten, 0o600))
 		expected := dataPath.views[1][backendSelection].GetHash()
 		require.Equal(t, expected, c.restartPoller(dataPath.runtimeDirectory)[0][backendSelection].GetHash())
