@@ -19,11 +19,11 @@ type forwarder struct {
 	connections     *fairshare.Quota[certificate.PublicKey]
 	keyDials, bytes *fairshare.Rate[certificate.PublicKey]
 	allDials        *rate.Limiter
-	// onBacklog is called when allDials refuses a worker.
-	onBacklog func(now time.Time)
+	// onBacklog is called when allDials refuses the worker with key.
+	onBacklog func(key certificate.PublicKey, now time.Time)
 }
 
-func newForwarder(monitor *fairshare.Monitor, onBacklog func(time.Time)) *forwarder {
+func newForwarder(monitor *fairshare.Monitor, onBacklog func(certificate.PublicKey, time.Time)) *forwarder {
 	type key = certificate.PublicKey
 	return &forwarder{
 		connections: fairshare.NewQuota[key](monitor.NewResource("forwarded_connections"), forwardedConnectionLimits),
@@ -41,7 +41,7 @@ func (f *forwarder) admitWorker(key certificate.PublicKey) error {
 		return errors.New("the worker's rate of forwarded connections is exceeded")
 	}
 	if !f.allDials.Allow() {
-		f.onBacklog(now)
+		f.onBacklog(key, now)
 		return errors.New("the rate of forwarded connections is exceeded")
 	}
 	f.keyDials.Charge(key, 1, now)

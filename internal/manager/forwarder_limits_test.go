@@ -19,7 +19,7 @@ func admitSite(t *testing.T, workerCount int, duration time.Duration) (servedCou
 	const connectionsPerWorker = 2
 	connectionCounts := map[int]int{}
 	synctest.Test(t, func(*testing.T) {
-		f := newForwarder(fairshare.NewMonitor(slog.New(slog.DiscardHandler)), func(time.Time) { hasBacklog = true })
+		f := newForwarder(fairshare.NewMonitor(slog.New(slog.DiscardHandler)), func(certificate.PublicKey, time.Time) { hasBacklog = true })
 		for range duration / time.Second {
 			for index := range workerCount {
 				for connectionCounts[index] < connectionsPerWorker && f.admitWorker(certificate.PublicKey{byte(index), byte(index >> 8)}) == nil {

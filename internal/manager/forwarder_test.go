@@ -16,10 +16,33 @@ import (
 	"github.com/quorate/quorate/internal/verify/testcluster"
 	"github.com/quorate/quorate/internal/wire/link"
 	"github.com/quorate/quorate/internal/wire/transport"
+	"github.com/quorate/quorate/internal/wire/workerpb"
 )
 
-// forwardCounter counts the Forward streams that the managers have accepted, and those of them that are open.
-type forwardCounter struct{ totalCount, openCount atomic.Int32 }
+// forwardCounter counts the Forward streams that the managers have accepted, those of them that are open, and the heartbeats that
+// say that they are forwarded.
+type forwardCounter struct{ totalCount, openCount, heartbeatCount atomic.Int32 }
+
+type countingStream struct {
+	transport.Stream
+	counter *forwardCounter
+}
+
+func (s countingStream) Receive(message api.Message) error {
+	return s.Stream.Receive(countingDecoder{message, s.counter})
+}
+
+type countingDecoder struct {
+	api.Message
+	counter *forwardCounter
+}
+
+func (d countingDecoder) UnmarshalVT(encoded []byte) error {
+	if request := (&workerpb.WorkerRequest{}); request.UnmarshalVT(encoded) == nil && request.GetHeartbeat().GetIsForwarded() {
+		d.counter.heartbeatCount.Add(1)
+	}
+	return d.Message.UnmarshalVT(encoded)
+}
 
 type countingNetwork struct {
 	transport.Network
@@ -33,6 +56,9 @@ func (n countingNetwork) Serve(ctx context.Context, listener net.Listener, getKe
 			n.counter.totalCount.Add(1)
 			n.counter.openCount.Add(1)
 			defer n.counter.openCount.Add(-1)
+		}
+		if channel == transport.ChannelWorker {
+			stream = countingStream{stream, n.counter}
 		}
 		handler(ctx, channel, stream)
 	})
@@ -57,6 +83,7 @@ func TestWorkerReachesAThirdManagerThroughAnotherUntilItsPathReturns(t *testing.
 		c.Workers[0].Start()
 		time.Sleep(15 * time.Second)
 		require.Zero(t, counter.totalCount.Load(), "forwarded connections of a worker with a lease")
+		require.Zero(t, counter.heartbeatCount.Load(), "forwarded heartbeats on direct streams")
 
 		c.Managers[0].Stop()
 		time.Sleep(15 * time.Second)
@@ -68,12 +95,16 @@ func TestWorkerReachesAThirdManagerThroughAnotherUntilItsPathReturns(t *testing.
 		require.NoError(t, c.Client.DeployService(t.Context(), spec).Err)
 		c.WaitForService("web", 2)
 		require.EqualValues(t, 1, counter.openCount.Load(), "open forwarded connections")
+		require.Positive(t, counter.heartbeatCount.Load(), "forwarded heartbeats")
 
 		totalCount := counter.totalCount.Load()
 		isBlocked.Store(false)
 		time.Sleep(8 * time.Second)
 		require.Zero(t, counter.openCount.Load(), "open forwarded connections after the path has returned")
 		require.Equal(t, totalCount, counter.totalCount.Load(), "further forwarded connections")
+		heartbeatCount := counter.heartbeatCount.Load()
+		time.Sleep(5 * time.Second)
+		require.Equal(t, heartbeatCount, counter.heartbeatCount.Load(), "forwarded heartbeats after the path has returned")
 
 		_, err := link.Dial(t.Context(), c.NewNetwork(), transport.ChannelForward, certificate.GenerateKey(), c.Trust, c.Trust.Current().Set().Managers[2])
 		require.ErrorContains(t, err, link.UnknownWorkerReason)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/quorate/quorate/certificate"
+	"github.com/quorate/quorate/internal/wire/link"
 	"github.com/quorate/quorate/internal/wire/statepb"
 	"github.com/quorate/quorate/internal/wire/streampb"
 	"github.com/quorate/quorate/internal/wire/workerpb"
@@ -38,7 +39,7 @@ func (a *Agent) createHeartbeat(s *managerStream, read bool, now time.Time) *wor
 	}
 	heartbeat.Problem, heartbeat.HasUnreadyRun = a.launcher.traits.GetProblem(), a.hasUnreadyRuns()
 	heartbeat.UnreadyTaskIds = statepb.LimitUnreadyTasks(a.listUnreadyTasks())
-	heartbeat.UnresponsiveManagers = a.guard.GetUnresponsiveManagers(now)
+	heartbeat.UnresponsiveManagers, heartbeat.IsForwarded = a.guard.GetUnresponsiveManagers(now), link.IsForwarded(s.stream)
 	return heartbeat
 }
 

@@ -38,6 +38,10 @@ type agentObservation struct {
 	hasLateReply         bool
 	// lateHeartbeatsAt holds the arrivals of the last two heartbeats that were late, the newer one first.
 	lateHeartbeatsAt [2]time.Time
+	// outageEndedAt is the arrival of the last heartbeat that followed a gap of streampb.HeartbeatTimeout or more.
+	outageEndedAt time.Time
+	// forwardingRefusedAt is the last call of RecordForwardingBacklog for this worker.
+	forwardingRefusedAt time.Time
 	// hasUnreadyRun is from the last heartbeat.
 	hasUnreadyRun bool
 	// leaseLostAt is the time of the first of the consecutive heartbeats that report no lease.
@@ -109,7 +113,7 @@ func (w *Witness) RecordHeartbeat(key certificate.PublicKey, instanceID uint64, 
 	if permitsLease(o.unresponsiveManagers) {
 		o.leaseLostAt = now
 	}
-	w.recordHeartbeatGap(o, now)
+	w.recordHeartbeatGap(o, heartbeat.GetIsForwarded(), now)
 	o.lastSeenAt, o.suspendedUntil, o.unresponsiveManagers = now, time.Time{}, heartbeat.GetUnresponsiveManagers()
 	o.hasUnreadyRun = heartbeat.GetHasUnreadyRun()
 	// The caller may reuse heartbeat.

@@ -50,7 +50,10 @@ const (
 	// show that the worker itself is overloaded, and make that its heartbeat timeout.
 	lateHeartbeatGap        = streampb.HeartbeatInterval + lateReplyDelay
 	overloadedWorkerTimeout = 30 * time.Second
-	// forwardingLeaseTimeout is how long a worker may lack its lease while this manager refuses forwarded connections for their rate.
+	// minOutageInterval is how long a worker keeps streampb.HeartbeatTimeout, however late it is, after a gap of that length.
+	minOutageInterval = 10 * time.Minute
+	// forwardingLeaseTimeout is how long a worker may lack its lease if this manager has refused its forwarded connection for the rate
+	// of all workers. It applies to the other workers too, until streampb.HeartbeatTimeout after the last refusal.
 	forwardingLeaseTimeout = time.Minute
 
 	// agentTakeoverDelay is how long an agent must have sent no heartbeat before another may use its key.

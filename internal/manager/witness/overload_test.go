@@ -22,7 +22,10 @@ func TestOnlyRepeatedlyLateHeartbeatsExtendAWorkersTimeout(t *testing.T) {
 		"timely":           {[]int{2, 2, 2}, streampb.HeartbeatTimeout},
 		"one pause":        {[]int{2, 9, 2}, streampb.HeartbeatTimeout},
 		"overloaded":       {[]int{3, 2, 3, 2}, overloadedWorkerTimeout},
-		"later long gaps":  {[]int{3, 3, 20, 2}, overloadedWorkerTimeout},
+		"later long gaps":  {[]int{3, 3, 9, 9, 2}, overloadedWorkerTimeout},
+		"one outage":       {[]int{3, 3, 20, 2}, streampb.HeartbeatTimeout},
+		"recent outage":    {slices.Concat([]int{3, 3, 10}, slices.Repeat([]int{3}, 199)), streampb.HeartbeatTimeout},
+		"earlier outage":   {slices.Concat([]int{3, 3, 10}, slices.Repeat([]int{3}, 200)), overloadedWorkerTimeout},
 		"earlier overload": {append([]int{3, 3}, slices.Repeat([]int{2}, 14)...), streampb.HeartbeatTimeout},
 	} {
 		f := newScannedFleet(t, 1)
@@ -38,6 +41,49 @@ func TestOnlyRepeatedlyLateHeartbeatsExtendAWorkersTimeout(t *testing.T) {
 		}
 		require.Equal(t, test.expectedTimeout, f.now.Sub(lastHeartbeatAt), name)
 	}
+}
+
+func TestMostlyUnreachableWorkerIsReportedInEachOutageAfterTheFirst(t *testing.T) {
+	for name, gapSeconds := range map[string][]int{"timely between outages": {21, 2, 2}, "late between outages": {21, 3, 3}} {
+		f := newScannedFleet(t, 1)
+		var reportDelays []time.Duration
+		for _, gap := range slices.Concat([]int{2, 4, 4}, slices.Repeat(gapSeconds, 4)) {
+			lastHeartbeatAt, isReported := f.now, false
+			for range gap - 1 {
+				if len(f.runSecond(func(int) *workerpb.Heartbeat { return nil }).UnresponsiveWorkers) > 0 && !isReported {
+					reportDelays, isReported = append(reportDelays, f.now.Sub(lastHeartbeatAt)), true
+				}
+			}
+			f.runSecond(func(int) *workerpb.Heartbeat { return &workerpb.Heartbeat{} })
+		}
+		require.Equal(t, slices.Repeat([]time.Duration{streampb.HeartbeatTimeout}, 3), reportDelays, name)
+	}
+}
+
+// measureLeaseTimeouts returns when each worker is first reported. All reach only two managers, and heartbeat is sent every intervalSeconds.
+func (f *scannedFleet) measureLeaseTimeouts(heartbeat *workerpb.Heartbeat, intervalSeconds int) map[uint32]time.Duration {
+	heartbeat.UnresponsiveManagers = 0b1100
+	startedAt, timeouts := f.now.Add(time.Second), map[uint32]time.Duration{}
+	for second := 0; len(timeouts) < len(f.keys); second++ {
+		f.executeReports(certificate.ManagerCount, nil)
+		for _, index := range f.runSecond(func(int) *workerpb.Heartbeat { return lo.Ternary(second%intervalSeconds == 0, heartbeat, nil) }).UnresponsiveWorkers {
+			timeouts[index] = cmp.Or(timeouts[index], f.now.Sub(startedAt))
+		}
+	}
+	return timeouts
+}
+
+func TestForwarderThatDelaysHeartbeatsExtendsNoTimeout(t *testing.T) {
+	for isForwarded, expectedTimeout := range map[bool]time.Duration{false: overloadHeartbeatTimeout, true: streampb.HeartbeatTimeout} {
+		timeouts := newScannedFleet(t, 1).measureLeaseTimeouts(&workerpb.Heartbeat{IsForwarded: isForwarded}, 3)
+		require.Equal(t, expectedTimeout, timeouts[0], "isForwarded=%t", isForwarded)
+	}
+}
+
+func TestOneForwardingRefusalExtendsOnlyTheRefusedWorkersTimeoutToAMinute(t *testing.T) {
+	f := newScannedFleet(t, 2)
+	f.RecordForwardingBacklog(f.keys[0], f.now.Add(time.Second))
+	require.Equal(t, map[uint32]time.Duration{0: forwardingLeaseTimeout, 1: streampb.HeartbeatTimeout}, f.measureLeaseTimeouts(&workerpb.Heartbeat{}, 2))
 }
 
 // The lease of each heartbeat has expired when the worker sends the next one.
@@ -76,7 +122,7 @@ func TestForwardingBacklogPostponesOnlyTheTimeoutOfWorkersThatAreHeard(t *testin
 	startedAt, timeouts := f.now.Add(time.Second), map[uint32]time.Duration{}
 	for len(timeouts) < 2 {
 		f.executeReports(certificate.ManagerCount, nil)
-		f.RecordForwardingBacklog(f.now)
+		f.RecordForwardingBacklog(certificate.PublicKey{}, f.now)
 		for _, index := range f.runSecond(func(index int) *workerpb.Heartbeat {
 			return lo.Ternary(index == 0, &workerpb.Heartbeat{UnresponsiveManagers: 0b1100}, nil)
 		}).UnresponsiveWorkers {

@@ -119,6 +119,8 @@ type dialer struct {
 	connection transport.Stream
 	address    string
 	key        *certificate.PrivateKey
+	// isForwarded is set if another manager carries connection.
+	isForwarded bool
 	// expiryTimer closes a connection that has outlived the epoch of its TLS handshake.
 	expiryTimer *time.Timer
 	outage      outage
@@ -239,6 +241,7 @@ func (d *dialer) serveStream(ctx context.Context, managers *certificate.Managers
 	dialerCopy := *d
 	stream := &dialerStream{
 		epochStream:         epochStream{Stream: d.connection},
+		isForwarded:         d.isForwarded,
 		isUsableInNextEpoch: func() bool { return dialerCopy.isUsableIn(getNextTrust(ctx)) },
 	}
 	interrupt := sync.OnceFunc(func() {

@@ -101,6 +101,7 @@ func (d *dialer) searchPaths(ctx context.Context, sent greeting) (transport.Stre
 			// A manager without room for the worker refers it to the concentrators, whose handshakes may yet complete.
 			if hasReachedManager(err) && (!isRefusedFallback || s.pendingCount == 0) {
 				s.finishSearch(ctx, path, err)
+				d.isForwarded = path.isForwarded
 				return keepIfAccepted(path.stream, err)
 			}
 			s.startNextPath(dialCtx)

@@ -115,6 +115,13 @@ type dialerStream struct {
 	epochStream
 	// isUsableInNextEpoch reports whether a reconfiguration has ended the epoch, and has kept the manager.
 	isUsableInNextEpoch func() bool
+	isForwarded         bool
+}
+
+// IsForwarded reports whether another manager carries stream, which is an argument of Config.Serve.
+func IsForwarded(stream transport.Stream) bool {
+	dialed, isDialed := stream.(*dialerStream)
+	return isDialed && dialed.isForwarded
 }
 
 // Close keeps a connection that the next epoch can use, and closes any other.

@@ -904,6 +904,8 @@ type Heartbeat struct {
 	AppliedTunnel api.TunnelKind `protobuf:"varint,12,opt,name=applied_tunnel,json=appliedTunnel,proto3,enum=quorate.v1.TunnelKind" json:"applied_tunnel,omitempty"`
 	// The managers count a task as ready whose offline restart is not, and the agent has yet to report that. It prolongs a status wait.
 	HasUnreadyRun bool `protobuf:"varint,13,opt,name=has_unready_run,json=hasUnreadyRun,proto3" json:"has_unready_run,omitempty"`
+	// Another manager forwards this stream, and can delay its heartbeats. Releases up to 0.5.0 omit it.
+	IsForwarded bool `protobuf:"varint,14,opt,name=is_forwarded,json=isForwarded,proto3" json:"is_forwarded,omitempty"`
 	// The lowest IDs of the tasks that have been healthy, and whose current run is not. At most statepb.MaxUnreadyTasks count.
 	UnreadyTaskIds []uint64 `protobuf:"fixed64,170,rep,packed,name=unready_task_ids,json=unreadyTaskIds,proto3" json:"unready_task_ids,omitempty"`
 	unknownFields  protoimpl.UnknownFields
@@ -999,6 +1001,13 @@ func (x *Heartbeat) GetAppliedTunnel() api.TunnelKind {
 func (x *Heartbeat) GetHasUnreadyRun() bool {
 	if x != nil {
 		return x.HasUnreadyRun
+	}
+	return false
+}
+
+func (x *Heartbeat) GetIsForwarded() bool {
+	if x != nil {
+		return x.IsForwarded
 	}
 	return false
 }
@@ -1493,7 +1502,7 @@ const file_internal_wire_workerpb_worker_proto_rawDesc = "" +
 	"\x1daccepts_polls_with_heartbeats\x18\r \x01(\bR\x1aacceptsPollsWithHeartbeats\x12#\n" +
 	"\rexec_offer_id\x18\xbe\x01 \x01(\x06R\vexecOfferId\x12=\n" +
 	"\n" +
-	"swarm_view\x18\xd2\x01 \x01(\v2\x1d.quorate.v1.SwarmViewResponseR\tswarmView\"\x9f\x03\n" +
+	"swarm_view\x18\xd2\x01 \x01(\v2\x1d.quorate.v1.SwarmViewResponseR\tswarmView\"\xc2\x03\n" +
 	"\tHeartbeat\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x12\n" +
 	"\x04read\x18\x02 \x01(\bR\x04read\x12$\n" +
@@ -1504,7 +1513,8 @@ const file_internal_wire_workerpb_worker_proto_rawDesc = "" +
 	" \x01(\bR\vlacksEngine\x123\n" +
 	"\aproblem\x18\v \x01(\v2\x19.quorate.v1.WorkerProblemR\aproblem\x12=\n" +
 	"\x0eapplied_tunnel\x18\f \x01(\x0e2\x16.quorate.v1.TunnelKindR\rappliedTunnel\x12&\n" +
-	"\x0fhas_unready_run\x18\r \x01(\bR\rhasUnreadyRun\x12)\n" +
+	"\x0fhas_unready_run\x18\r \x01(\bR\rhasUnreadyRun\x12!\n" +
+	"\fis_forwarded\x18\x0e \x01(\bR\visForwarded\x12)\n" +
 	"\x10unready_task_ids\x18\xaa\x01 \x03(\x06R\x0eunreadyTaskIds\"\xc4\x02\n" +
 	"\x0eHeartbeatReply\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x14\n" +

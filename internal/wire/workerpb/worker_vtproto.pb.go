@@ -323,6 +323,7 @@ func (m *Heartbeat) CloneVT() *Heartbeat {
 	r.Problem = m.Problem.CloneVT()
 	r.AppliedTunnel = m.AppliedTunnel
 	r.HasUnreadyRun = m.HasUnreadyRun
+	r.IsForwarded = m.IsForwarded
 	if rhs := m.UnreadyTaskIds; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -928,6 +929,9 @@ func (this *Heartbeat) EqualVT(that *Heartbeat) bool {
 		return false
 	}
 	if this.HasUnreadyRun != that.HasUnreadyRun {
+		return false
+	}
+	if this.IsForwarded != that.IsForwarded {
 		return false
 	}
 	if len(this.UnreadyTaskIds) != len(that.UnreadyTaskIds) {
@@ -2018,6 +2022,16 @@ func (m *Heartbeat) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xd2
 	}
+	if m.IsForwarded {
+		i--
+		if m.IsForwarded {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x70
+	}
 	if m.HasUnreadyRun {
 		i--
 		if m.HasUnreadyRun {
@@ -2806,6 +2820,9 @@ func (m *Heartbeat) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.AppliedTunnel))
 	}
 	if m.HasUnreadyRun {
+		n += 2
+	}
+	if m.IsForwarded {
 		n += 2
 	}
 	if len(m.UnreadyTaskIds) > 0 {
@@ -5468,6 +5485,26 @@ func (m *Heartbeat) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasUnreadyRun = bool(v != 0)
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsForwarded", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsForwarded = bool(v != 0)
 		case 170:
 			if wireType == 1 {
 				var v uint64
