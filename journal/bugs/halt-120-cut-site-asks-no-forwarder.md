@@ -13,7 +13,7 @@ Found by an independent tester of the core (a model), in release 0.5.0.
 **Test.** `TestWorkerOfASiteThatIsCutFromTwoOthersAsksTheRemainingOneToForward`.
 
 **Larger sites.** Each such worker needs two forwarded connections. A manager carried 1,024 and opened 40 a second, so a site with more than about 100 workers did not get them all within the heartbeat timeout.
-It now carries 4,096 and opens 200 a second. While it refuses workers for that rate, it reports none that it hears until its lease has been missing for a minute. Its report is one of the three that an eviction needs there.
+It now carries 4,096 and opens 200 a second. While it refuses workers for that rate, it reports none that it hears until its lease has been missing for a minute ([TASK-241](task-241-flapping-worker-stays-up.md) has the exact rule). Its report is one of the three that an eviction needs there.
 `TestForwarderAdmitsTheWorkersOfALargeSite` and `TestForwardingBacklogPostponesOnlyTheTimeoutOfWorkersThatAreHeard` check those two parts, without a cluster. In one run in virtual time, 4,000 real dialers with their backoffs passed that rate within 40 s.
 
 **Cost.** With 1,024 compromised workers' keys, a forwarder can be made to buffer 1.1 GiB instead of 272 MiB. Tasks that are placed on a waiting worker start up to a minute late.

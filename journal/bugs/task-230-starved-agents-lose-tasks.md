@@ -13,7 +13,7 @@ and retransmitted 15% of its segments.
 4. A slow agent's lease expires between two heartbeats, so each one said that it reached no manager. Timeouts were extended only if an eighth of the fleet was late, and one machine had a twentieth.
 
 **Fix.** A read that notices its timeout late waits 1 s more. A server keeps a silent worker for 10 s. A connection that has timed out is reset. A worker with two late heartbeats within 30 s has a
-heartbeat timeout of 30 s, and 10 minutes to regain its lease.
+heartbeat timeout of 30 s, and 10 minutes to regain its lease. [TASK-241](task-241-flapping-worker-stays-up.md) has since bounded that rule.
 
 **Tests.** `TestStalledProcessReadsAgainBeforeItGivesUpItsPeer`, `TestServerKeepsASilentWorkerForTheHeartbeatTimeout`, `TestConnectionThatHasTimedOutIsReset`, `TestOnlyRepeatedlyLateHeartbeatsExtendAWorkersTimeout`
 and `TestWorkerThatIsTooSlowForALeaseKeepsItsTasksForTheOverloadTimeout`.
