@@ -111,6 +111,8 @@ type Node struct {
 	jumpCount int
 	peers     [peerIndexCount]peerState
 	pingAt    time.Time
+	// The last ping timer that was late by more than PingInterval was due at pausedAt, and handled at resumedAt.
+	pausedAt, resumedAt time.Time
 	// pingedUnavailable is the report of unavailable peers in the last pings. A change causes pings from earlyPingAt on.
 	pingedUnavailable uint32
 	earlyPingAt       time.Time

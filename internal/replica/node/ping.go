@@ -18,6 +18,9 @@ func (n *Node) sendPings() {
 	if n.executingCore != nil {
 		return
 	}
+	if !n.pingAt.IsZero() && n.now.Sub(n.pingAt) > n.config.Tuning.PingInterval {
+		n.pausedAt, n.resumedAt = n.pingAt, n.now
+	}
 	// The other followers compare headers, and the leader marks a peer, only once they have this report.
 	unavailable := n.policy.ListReportedPeers(n.now)
 	if unavailable != n.pingedUnavailable && n.isDue(n.earlyPingAt) {
@@ -96,17 +99,35 @@ func (n *Node) receivePong(arrivedAt time.Time, peer int, nonce uint64) {
 	}
 }
 
+// getEarliestArrival returns since when a message that was read at readAt may have waited for this manager. A process that
+// is paused, or lacks CPU time, reads its sockets as late as it handles its ping timer.
+func (n *Node) getEarliestArrival(readAt time.Time) time.Time {
+	if readAt.After(n.pausedAt) && readAt.Before(n.resumedAt.Add(n.config.Tuning.PingInterval)) {
+		return n.pausedAt
+	}
+	if !n.pingAt.IsZero() && readAt.After(n.pingAt) {
+		return n.pingAt
+	}
+	return readAt
+}
+
+// recordEcho records the round trip that ping completes, and keeps what the next ping to peer echoes.
+func (n *Node) recordEcho(readAt time.Time, peer int, ping *peerpb.Ping) {
+	arrivedAt := n.getEarliestArrival(readAt)
+	n.peers[peer].pingSentAtUs, n.peers[peer].pingArrivedAt = ping.SentAtUs, arrivedAt
+	if ping.EchoUs > 0 && ping.EchoUs <= n.getPingClock(readAt) {
+		n.policy.RecordEcho(readAt, peer, time.Duration(max(n.getPingClock(arrivedAt)-ping.EchoUs, 0))*time.Microsecond)
+	}
+}
+
 func (n *Node) receivePing(arrivedAt time.Time, peer int, message *peerpb.PeerMessage) {
 	ping, state := message.Ping, &n.peers[peer]
 	if ping.ProbeNonce != 0 {
 		state.unansweredNonce = ping.ProbeNonce
 		n.sendPong(peer)
 	}
-	state.pingSentAtUs, state.pingArrivedAt = ping.SentAtUs, arrivedAt
 	n.policy.RecordPing(arrivedAt, peer, ping.Voting)
-	if clockUs := n.getPingClock(arrivedAt); ping.EchoUs > 0 && ping.EchoUs <= clockUs {
-		n.policy.RecordEcho(arrivedAt, peer, time.Duration(clockUs-ping.EchoUs)*time.Microsecond)
-	}
+	n.recordEcho(arrivedAt, peer, ping)
 	if len(ping.RejoinNonce) > 0 {
 		n.abandonRejoinIfFaulty(peer)
 	}
