@@ -34,6 +34,8 @@ type Execution struct {
 	IsSaturated bool
 	// EstimatedCost is the same at all managers, and omits what the leader alone has authored.
 	EstimatedCost time.Duration
+	// IsFinal means that the block was final before its execution, as in a catch-up.
+	IsFinal bool
 }
 
 // RecordExecution records that this manager began to execute block, a child of parent, at startedAt. The next call of
@@ -44,6 +46,12 @@ type Execution struct {
 func (p *Policy) RecordExecution(startedAt time.Time, block, parent *Block, execution Execution) {
 	block.isFirst, block.isSaturated, block.parentCost = execution.IsFirst, execution.IsSaturated, parent.cost
 	p.load.addCost(startedAt, execution.EstimatedCost)
+	if execution.IsFinal {
+		// The average decays only in addCost.
+		p.pacingLoad.addCost(startedAt, 0)
+	} else {
+		p.pacingLoad.addCost(startedAt, execution.EstimatedCost)
+	}
 	block.cost = -execution.LeaderCost - execution.ValidationCost
 	block.chargedUntil, block.firstStartedAt = block.ArrivedAt, startedAt
 	if !execution.IsFirst {

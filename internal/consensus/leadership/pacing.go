@@ -52,7 +52,7 @@ func (p *Policy) GetNextProposalTime() time.Time { return p.view.pacing.nextProp
 // RecordProposal records a proposal of this manager.
 func (p *Policy) RecordProposal(now time.Time) {
 	pacing := &p.view.pacing
-	pacing.nextProposalAt = now.Add(max(p.getBlockInterval(pacing.measureCommitDelay(now)), p.getLoadedInterval(p.load.value), p.backoff.interval))
+	pacing.nextProposalAt = now.Add(max(p.getBlockInterval(pacing.measureCommitDelay(now)), p.getLoadedInterval(p.pacingLoad.value), p.backoff.interval))
 	pacing.uncommittedTimes = append(pacing.uncommittedTimes, now)
 }
 

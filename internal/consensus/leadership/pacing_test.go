@@ -52,3 +52,14 @@ func TestBlocksLengthenWithTheLoadWithinTheDeadlineOfAFollower(t *testing.T) {
 	require.Equal(t, shortest, runLoad(0))
 	require.Zero(t, follower.peers[leaderIndex].overdue.sumDelays(follower.now))
 }
+
+func TestCatchUpDoesNotLengthenTheBlockInterval(t *testing.T) {
+	f := newFixture(0)
+	for range 100 {
+		f.executeBlock(time.Time{}, millisecond, Execution{EstimatedCost: 10 * millisecond, IsFinal: true})
+	}
+	require.Greater(t, f.load.value, fullLoad, "a lagging follower must allow for the load")
+	f.startTerm(0)
+	f.RecordProposal(f.now)
+	require.Equal(t, f.getBlockInterval(0), f.GetNextProposalTime().Sub(f.now))
+}

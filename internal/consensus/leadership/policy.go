@@ -34,6 +34,8 @@ type Policy struct {
 	tolerance tolerance
 	backoff   backoff
 	load      loadAverage
+	// pacingLoad omits final blocks from load. A catch-up executes them faster than the peers did, whose deadlines follow their own load.
+	pacingLoad loadAverage
 	// rejoinTermEnds holds when the last terms that rejoins have shortened ended, oldest first.
 	rejoinTermEnds [rejoinTermCount]time.Time
 	// This manager was not scheduled from pausedAt until resumedAt.
