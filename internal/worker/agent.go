@@ -254,7 +254,6 @@ func (a *Agent) Run(parent context.Context) error {
 		},
 		Serve:           a.serveManager,
 		ListForwarders:  a.listForwarders,
-		CanSpareManager: a.canSpareManager,
 		HasTasks:        len(records) > 0,
 		Concentrators:   a.concentratorsFile.hints,
 		OnConcentrators: a.recordConcentrators,

@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"github.com/quorate/quorate/certificate"
-	"github.com/quorate/quorate/internal/wire/streampb"
 )
 
 // listForwarders returns the managers that confirm heartbeats, if the worker reaches two managers and may not act. One of the two
@@ -25,17 +24,4 @@ func (a *Agent) listForwarders(target int) (indexes []int) {
 		return nil
 	}
 	return indexes
-}
-
-// canSpareManager reports whether the agent holds a lease, and the three managers other than target respond in time.
-func (a *Agent) canSpareManager(target int) bool {
-	a.mutex.Lock()
-	defer a.mutex.Unlock()
-	now := time.Now()
-	for index, s := range a.streams {
-		if index != target && (s == nil || !s.waitingSince.IsZero() && now.Sub(s.waitingSince) >= streampb.HeartbeatInterval) {
-			return false
-		}
-	}
-	return a.guard.CheckLease(now) == nil
 }

@@ -36,8 +36,6 @@ type Config struct {
 	OnError func(index int, err error)
 	// ListForwarders returns the managers that may carry the connection to the unreachable manager target. Optional.
 	ListForwarders func(target int) []int
-	// CanSpareManager reports whether the worker keeps its lease without manager target for now. Optional.
-	CanSpareManager func(target int) bool
 	// HasTasks gives a restarted worker the short backoff of one that has had a stream, because the longer one would get it evicted.
 	HasTasks bool
 	// Concentrators holds what OnConcentrators or a join token has said. Maintain reads it only at its start. Optional.

@@ -85,9 +85,6 @@ func (d *dialer) searchPaths(ctx context.Context, sent greeting) (transport.Stre
 		case <-ctx.Done():
 			return nil, ctx.Err()
 		case <-ticker.C:
-			if d.canSpareManager() {
-				continue
-			}
 			s.hasWaited = s.hasWaited || time.Since(d.outage.startedAt) >= fallbackPathDelays*delay
 			s.startNextPath(dialCtx)
 			s.startForwardedPath(dialCtx)
@@ -112,13 +109,6 @@ func (d *dialer) searchPaths(ctx context.Context, sent greeting) (transport.Stre
 	}
 	s.finishSearch(ctx, handshake{}, s.err)
 	return nil, s.err
-}
-
-// canSpareManager reports whether the search may wait for one concentrator at a time, and omit the fallbacks. An overload of
-// the concentrators breaks thousands of connections, whose further handshakes would overload the manager too.
-func (d *dialer) canSpareManager() bool {
-	return d.config.CanSpareManager != nil && d.concentrators.hasAddresses() && !d.concentrators.isBypassed &&
-		time.Since(d.outage.startedAt) < maxFallbackBackoff && d.config.CanSpareManager(d.index)
 }
 
 // getPathDelay lets the handshakes of a starting fleet overlap less, because further ones would only add to an overload.
@@ -174,7 +164,6 @@ func (s *pathSearch) startNextPath(ctx context.Context) {
 			return s.dialConcentrator(ctx, address)
 		})
 	case s.pendingCount > 0 && !s.hasWaited && s.concentrators.hasHints():
-	case s.canSpareManager():
 	// The manager has had room for the workers that bypass its concentrators.
 	case !s.concentrators.hasAddresses() || s.concentrators.isBypassed || s.outage.direct.isDue():
 		s.hasDialedManager = true
