@@ -381,6 +381,27 @@ func TestStandbyTasksEndWithTheirReplicaOrTheirTarget(t *testing.T) {
 	}
 }
 
+// The load of a snapshot derives Worker.Reserved from the tasks alone, so it must not depend on the order of the writes.
+func TestStandbyTaskSharesNoReservationWithATaskOfItsSlot(t *testing.T) {
+	s := newMoveSimulation(t)
+	s.beginMove()
+	st := s.fleet.store.Fork()
+	standby := st.Workers.Get(1).Tasks.Get(0)
+	demand := standby.Template.Demand.CPUMillis
+	require.NotZero(t, demand)
+
+	st.TaskSequence++
+	held := *standby
+	held.ID, held.Standby = st.MakeTaskID(st.TaskSequence, 1), store.StandbyNone
+	released := held
+	released.Held = false
+	st.WriteTask(st.WriteTask(nil, &held), &released)
+	require.Equal(t, 2*demand, st.Workers.Get(1).Reserved.CPUMillis)
+
+	st.WriteTask(st.FindTask(standby.ID), nil)
+	require.Equal(t, demand, st.Workers.Get(1).Reserved.CPUMillis)
+}
+
 func TestRemovedServiceDoesNotWaitForAMoveInAnyPhase(t *testing.T) {
 	for phase := range api.MovePhase_MOVE_PHASE_FINISHING + 1 {
 		s := newMoveSimulation(t)

@@ -213,9 +213,10 @@ func (w *Worker) CountTasks(selects func(*Task) bool) (count uint32) {
 }
 
 // findInSlot returns the assigned container on w in the slot of t that is held, or the one that is not. It may be nil.
+// It skips a standby task, which has no predecessor and reserves its whole demand.
 func (w *Worker) findInSlot(t *Task, held bool) *Task {
 	for other := range w.Tasks.ListInSlot(t.Template.ServiceID, t.Slot) {
-		if other.Held == held && !other.IsStopping() && other.Template.IsContainer {
+		if other.Held == held && !other.IsStopping() && !other.IsStandby() && other.Template.IsContainer {
 			return other
 		}
 	}
