@@ -59,6 +59,8 @@ the scheduler's delay. It drops polls instead of queueing them, since a late upd
 
 **That did not end the collapse.** In the next run, the builders had 2% of a concentrator's profile of the setup instead of 11%, but the machines were still only 4% idle, and workers lost their leases. Handshakes had 34% of that profile, collections 11% and the diffs 8%.
 
+**The budget was then removed,** with its test, and the other two changes stayed. At 20,000 workers it had made 18 and 21% of the endpoints late, against 0.06% without it. [The table](slow-machines.md) has those runs.
+
 ## Agents that lack CPU time
 
 [HALT-129](bugs/halt-129-polls-never-back-off.md) has the cause. In these alternating runs, signals limit one process with 500 of 650 agents to 0.35 core for the 20 s of the load (seed 7004, 130 commands/s, one concentrator for each manager).

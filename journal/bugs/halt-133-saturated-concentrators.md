@@ -10,7 +10,7 @@ either. On faster machines of the same size, the p99 was 475 ms. The manual reco
 their handshakes add to the load. Thousands fall back to the managers, one of which is then saturated by handshakes, streams and collections. Beside a silent manager, commits pause for 5 s, leases expire, and
 the reads of the whole fleet take another 25 s.
 
-**What failed.** Dropping polls before the machine runs out of idle time (4375c349, kept) cut the building of proofs from 11% of a concentrator's profile to 2%, and did not end it. Neither did omitting the
+**What failed.** Dropping polls before the machine runs out of idle time (4375c349, removed because it made endpoints late in smaller fleets) cut the building of proofs from 11% of a concentrator's profile to 2%, and did not end it. Neither did omitting the
 fallbacks and the overlapping handshakes while three other managers respond (2921a079, reverted). Each had one run.
 
 **Left to try.** A manager with live trunks could give direct handshakes one processor instead of three eighths. A worker could wait longer for a silent concentrator while all four are late. A read

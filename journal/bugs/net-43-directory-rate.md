@@ -31,7 +31,7 @@ With routes on demand or above 65 container workers, each stop of a listening ta
 
 Its tests are `TestStopIsHeldUntilAnIdleSenderHasLearnedOfIt`, `TestStopHoldNeedsTheConfirmationOfEverySender`, `TestStopSignalAwaitsTheSendersForABoundedTime` and `TestProgressDeadlineAllowsForAnExtendedStopDelay`.
 
-**Fourth fix.** [The directory's cost](../directory-cost.md) now follows the changes on a manager, polls travel with heartbeats, and a concentrator that lacks CPU time drops polls. With the first two, 3.7% of the endpoints were late in one run with 100,000 workers.
+**Fourth fix.** [The directory's cost](../directory-cost.md) now follows the changes on a manager, and polls travel with heartbeats. With that, 3.7% of the endpoints were late in one run with 100,000 workers.
 
 **What remains.** A link that cannot carry the directory, about 3 KB/s for each worker at the peak workload, still delivers endpoints late. Giving it priority over commands there paused commits, and did not meet the stop delay either.
 [Agents that lack CPU time](../overloaded-agents.md) also get them late. Four times the fleet has no violation, but [both runs at ten times](../ten-times-with-the-directory-replica.md) had some, and in one not only on the starved machine.

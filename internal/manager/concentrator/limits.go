@@ -44,21 +44,8 @@ const (
 	queryTime = 2 * time.Microsecond
 )
 
-// The limits of updateBudget.
-const (
-	minIdleShare = 0.15
-	// minUpdateBytesPerSecond is allowed however busy the machine is. It serves about 2,500 workers at the peak workload.
-	minUpdateBytesPerSecond = 8 << 20
-	// updateOverheadBytes stands for the cost of an update besides its bytes.
-	updateOverheadBytes = 2 << 10
-	// In each budgetInterval, the rate changes by budgetGain times the difference between the idle share and minIdleShare.
-	budgetInterval = 200 * time.Millisecond
-	budgetGain     = 2.5
-	// maxPollPriority is the number of consecutive polls without an update above which a worker's priority does not rise.
-	maxPollPriority = 8
-	// maxForwardedPollRate bounds the polls a second that go to the manager while the replica has no directory.
-	maxForwardedPollRate = 1250
-)
+// maxForwardedPollRate bounds the polls a second that go to the manager while the replica has no directory.
+const maxForwardedPollRate = 1250
 
 // The shares of each worker, which are those that it has at a manager.
 var (

@@ -29,13 +29,11 @@ const directoryFieldNumber = 12
 type pollResources struct {
 	pollTime, directoryBytes *fairshare.Rate[certificate.PublicKey]
 	sentBytes, droppedPolls  prometheus.Counter
-	budget                   *updateBudget
 	forwardedPolls           *rate.Limiter
 }
 
 func newPollResources(monitor *fairshare.Monitor) *pollResources {
 	return &pollResources{
-		budget:         newUpdateBudget(readMachineCPUTimes),
 		forwardedPolls: rate.NewLimiter(maxForwardedPollRate, maxForwardedPollRate/5),
 		pollTime:       fairshare.NewRate[certificate.PublicKey](monitor.NewResource("worker_time"), pollTimeLimits),
 		directoryBytes: fairshare.NewRate[certificate.PublicKey](monitor.NewResource("directory_bytes"), directoryByteLimits),
@@ -200,11 +198,6 @@ func (r *directoryReplica) sendUpdate(p poll, maxProofBytes int) (isFinished boo
 		r.droppedPolls.Inc()
 		return true
 	}
-	if !r.budget.admitPoll(p.reader.droppedCount.Load(), time.Now()) {
-		p.reader.droppedCount.Add(1)
-		r.droppedPolls.Inc()
-		return true
-	}
 	response := directory.NewResponse(directory.Source{Root: version.root, Fleet: networks, WorkerKey: key}, p.request)
 	proofs, isSmall := response.BuildSmallProofs(maxProofBytes)
 	if len(proofs) == 0 {
@@ -215,8 +208,6 @@ func (r *directoryReplica) sendUpdate(p poll, maxProofBytes int) (isFinished boo
 	update := &workerpb.DirectoryUpdate{Certificate: header.Certificate, Root: header.Root, Path: header.Path, Proofs: proofs}
 	size := update.SizeVT()
 	r.directoryBytes.Charge(key, float64(size), time.Now())
-	r.budget.chargeUpdate(size)
-	p.reader.droppedCount.Store(0)
 	r.sentBytes.Add(float64(size))
 	p.reader.sender.sendUpdate(&builtUpdate{WorkerResponse: &workerpb.WorkerResponse{Directory: update}, response: response}, size)
 	return true

@@ -18,8 +18,6 @@ type directoryReader struct {
 	networks atomic.Pointer[workerNetworks]
 	// isTracked is set while the manager's network changes keep networks current.
 	isTracked atomic.Bool
-	// droppedCount is the number of polls that updateBudget has refused since the last update.
-	droppedCount atomic.Int32
 
 	// directoryReplica.mutex guards these.
 	workerIndex uint32
