@@ -1,5 +1,7 @@
 # Where the time goes
 
+[A later table](slow-machines.md) follows the changes that this one led to.
+
 ## The questions for separate machines
 
 The main job is a deploy, scale or drain that takes effect on the workers, beside a faulty manager. 32 cores cannot run it at full size, because 100,000 agents alone need about 90,
