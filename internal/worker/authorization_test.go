@@ -32,7 +32,7 @@ func listForgedAssignments(a authority) map[string]*workerpb.AssignmentUpdate {
 	// The same keys sign for a cluster with another genesis.
 	genesis := a.trust.Genesis().CloneVT()
 	genesis.Nonce = []byte("another")
-	twin := authority{a.name, lo.Must(certificate.NewTrust(api.Encode(genesis)))}
+	twin := authority{name: a.name, trust: lo.Must(certificate.NewTrust(api.Encode(genesis)))}
 	for twin.trust.Current().Epoch() < a.trust.Current().Epoch() {
 		twin = twin.reconfigure(1)
 	}

@@ -28,6 +28,8 @@ var testSpec = api.Encode(&api.TaskSpec{Image: "nginx"})
 type authority struct {
 	name  string
 	trust *certificate.Trust
+	// taskAddresses holds the address of a task by its ID.
+	taskAddresses map[uint64]uint32
 }
 
 func getManagerKey(cluster string, epoch uint64, index int) *certificate.PrivateKey {
@@ -56,7 +58,7 @@ func createManagerSet(cluster string, epoch uint64) *api.ManagerSet {
 
 func newAuthority(name string) authority {
 	genesis := &api.Genesis{FormatVersion: certificate.GenesisVersion, Managers: createManagerSet(name, 1)}
-	return authority{name, lo.Must(certificate.NewTrust(api.Encode(genesis)))}
+	return authority{name: name, trust: lo.Must(certificate.NewTrust(api.Encode(genesis)))}
 }
 
 func (a authority) createCheckpoint(height uint64) certificate.Checkpoint {
@@ -82,7 +84,7 @@ func (a authority) reconfigure(height uint64) authority {
 	checkpoint := a.createCheckpoint(height)
 	next := createManagerSet(a.name, checkpoint.Epoch+1)
 	checkpoint.NextManagersHash = certificate.HashManagerSet(next)
-	return authority{a.name, lo.Must(a.trust.Extend(&api.Reconfiguration{Certificate: a.certify(checkpoint), NextManagers: next}))}
+	return authority{name: a.name, trust: lo.Must(a.trust.Extend(&api.Reconfiguration{Certificate: a.certify(checkpoint), NextManagers: next}))}
 }
 
 // testTask is an assigned task with its encoded spec.
@@ -120,6 +122,7 @@ func (a authority) createAssignmentUpdates(checkpoint certificate.Checkpoint, co
 		hash := certificate.HashTaskSpec(task.spec)
 		assignment.Tasks = append(assignment.Tasks, &workerpb.AssignedTask{
 			Id: task.id, Service: "web", Slot: task.slot, SpecHash: hash[:], OfflineRestart: task.offlineRestart, GpuMask: task.getGPUMask(),
+			Address: a.taskAddresses[task.id],
 		})
 		if !slices.ContainsFunc(specs, func(spec []byte) bool { return slices.Equal(spec, task.spec) }) {
 			specs = append(specs, task.spec)

@@ -40,11 +40,12 @@ func (a *Agent) startAssignedTasks(assignment *workerpb.Assignment, occupiedSlot
 	a.lacksSpec = false
 	usedFetches, occupiedSources := map[*secretFetch]bool{}, a.listOccupiedSources()
 	isOccupiedSource := func(source string) bool { return slices.Contains(occupiedSources, source) }
-	hasReleasedTask, occupiedGPUMask := a.hasReleasedTask(), a.getOccupiedGPUMask()
+	hasReleasedTask, occupiedGPUMask, occupiedAddresses := a.hasReleasedTask(), a.getOccupiedGPUMask(), a.getOccupiedAddresses()
 	for _, assigned := range assignment.Tasks {
 		known, isAuthorized := a.tasks[assigned.Id], true
 		awaitsExit := hasReleasedTask || assigned.GpuMask&occupiedGPUMask != 0
 		switch {
+		case known == nil && occupiedAddresses[assigned.Address]:
 		case known == nil:
 			isAuthorized = a.admitTask(assignment, assigned, awaitsExit || occupiedSlots[slotKey{assigned.Service, assigned.Slot}], usedFetches)
 		case known.phase != phasePrepared || known.isOmitted || known.request == nil:
@@ -91,7 +92,7 @@ func (a *Agent) admitTask(assignment *workerpb.Assignment, assigned *workerpb.As
 	}
 	// The entry exists before the start, because the driver may report an exit before Start returns.
 	admitted := &task{Record: driver.NewRecord(identity, driver.Status{TaskID: identity.ID}, request.Spec)}
-	admitted.GPUMask = assigned.GpuMask
+	admitted.GPUMask, admitted.Address = assigned.GpuMask, assigned.Address
 	a.tasks[identity.ID] = admitted
 	isAuthorized := true
 	switch {

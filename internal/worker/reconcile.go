@@ -172,8 +172,8 @@ func (a *Agent) callDriver(assignment *workerpb.Assignment, call func(driver.Dri
 // stopOmittedTasks reports whether assignment stayed authorized. Only the reconciling goroutine adds or deletes
 // entries of a.tasks once the agent runs, so the iteration may release the mutex.
 func (a *Agent) stopOmittedTasks(assignment *workerpb.Assignment) bool {
-	unpreparedSlots := a.getUnpreparedSlots(assignment)
 	a.matchAssignedTasks(assignment)
+	unpreparedSlots := a.getUnpreparedSlots(assignment)
 	for id, known := range a.tasks {
 		hasID := known.matchedPass == a.passNumber
 		hasIdentity := hasID && known.hasAssignedIdentity
@@ -216,14 +216,15 @@ func (a *Agent) stopOmittedTasks(assignment *workerpb.Assignment) bool {
 
 // getUnpreparedSlots returns the slots whose assigned container is not ready to start. Its predecessor keeps running
 // meanwhile, so that the pull of an image is no part of a stop-first update's downtime. That does not apply to a container that waits for
-// a restore or for the store, because those may wait for the predecessor's exit.
+// a restore, for the store or for its address, because those may wait for the predecessor's exit.
 func (a *Agent) getUnpreparedSlots(assignment *workerpb.Assignment) map[slotKey]bool {
 	if a.launcher.traits.Runtime != api.Runtime_RUNTIME_CONTAINER || assignment.RestoreId != 0 {
 		return nil
 	}
-	slots := map[slotKey]bool{}
+	slots, occupiedAddresses := map[slotKey]bool{}, a.getOccupiedAddresses()
 	for _, assigned := range assignment.Tasks {
-		if known := a.tasks[assigned.Id]; (known == nil || known.phase == phasePreparing) && !a.lacksVolumes(assignment, assigned) {
+		known := a.tasks[assigned.Id]
+		if (known == nil || known.phase == phasePreparing) && !occupiedAddresses[assigned.Address] && !a.lacksVolumes(assignment, assigned) {
 			slots[slotKey{assigned.Service, assigned.Slot}] = true
 		}
 	}
@@ -250,6 +251,22 @@ func (a *Agent) getOccupiedGPUMask() (mask uint64) {
 		}
 	}
 	return mask
+}
+
+// getOccupiedAddresses returns the addresses that the router has for tasks which the current pass has not matched. After a restore
+// or an eviction, the managers assign such an address again. The router tells tasks apart by their addresses from Prepare on, so two
+// tasks with one address would get each other's connections and networks.
+func (a *Agent) getOccupiedAddresses() (addresses map[uint32]bool) {
+	for _, known := range a.tasks {
+		isAssigned := !known.isOmitted && known.matchedPass == a.passNumber && known.hasAssignedIdentity
+		if !isAssigned && known.Address != 0 && (known.phase != phaseLaunched || known.isRunning()) {
+			if addresses == nil {
+				addresses = map[uint32]bool{}
+			}
+			addresses[known.Address] = true
+		}
+	}
+	return addresses
 }
 
 // getOccupiedSlots returns the slots in which an omitted task runs or is being started, and whether there is one of the

@@ -1,11 +1,17 @@
-# NET-119: after a restore, a worker that has not moved sends requests to another service's task (open)
+# NET-119: a task got the connections and the networks of an omitted task with the same address
 
-Found by running the first script of [NET-3](net-3-outdated-endpoints.md) again. It is a regression: the script passed once on release 0.5.0, and once on 5867e679.
+Found by running the first script of [NET-3](net-3-outdated-endpoints.md) again. The script passed on release 0.5.0, and failed from 4e1e3d8b on, which holds the stop signal for NET-43.
 
-**Trigger.** A cluster is restored from a backup and assigns task addresses again, while a worker has not yet moved to the restored cluster.
+**Trigger.** The managers assign an address that a running task of the worker still has. That happens after a restore, whose state lacks the tasks since the backup.
 
-**Effect.** Requests for one service on that worker are answered by a task of another tenant's service. The script failed in 2 of 2 runs on the current code.
+**Effect.** Requests for one service from a worker that had not moved to the restored cluster were answered by a task of another tenant's service.
 
-**Cause.** Commit 4e1e3d8b, which holds the stop signal for NET-43, introduced it: in one run each, the script passes on its parent and fails on it. The earlier tasks now answer for longer, but the mechanism is not known.
+**Cause.** The router tells local tasks apart by their addresses, and has a task from `Prepare` on. With two tasks at one address, it accepted the tag and the number of the earlier one, and delivered
+the packets to the interface of the later one. By the code, the earlier task also had the later one's networks while that was prepared. The hold only lengthened the overlap: the script's new tasks start after 4 and 6 s, when the
+earlier ones had exited on 0.5.0. By the code, a longer `stop_delay` or a slow exit has the same effect there.
 
-**Fix and test.** No fix was attempted, and it has no expected-failure test yet.
+**Fix.** The agent gives a task to the driver only when no omitted task has its address, as it already waited for GPUs and volumes. The omitted task does not wait for that successor's preparation. No feature level is needed.
+
+**Cost.** Such a task starts after the other one's exit, and pulls its image only then.
+
+**Tests.** `TestTaskIsNotPreparedWhileAnOmittedTaskHasItsAddress`, whose four cases fail without the fix, and `TestRecordOfAnAttachedTaskHasItsAddress`.

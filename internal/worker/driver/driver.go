@@ -135,6 +135,8 @@ type Record struct {
 	WritesSharedVolume bool
 	// GPUMask is that of the Task. A driver whose tasks cannot use GPUs may omit it.
 	GPUMask uint64
+	// Address is that of the Task. A driver may omit it for a task that does not use it.
+	Address uint32
 	// WasHealthy is that of the Task.
 	WasHealthy bool
 }

@@ -256,7 +256,7 @@ func (d *Driver) Attach(report func(driver.Status)) (records []driver.Record, _ 
 	for _, t := range d.tasks {
 		if t.hasBeenStarted {
 			records = append(records, driver.Record{
-				Identity: t.getIdentity(), Status: t.status, GPUMask: t.GPUMask, WasHealthy: t.WasHealthy,
+				Identity: t.getIdentity(), Status: t.status, GPUMask: t.GPUMask, Address: t.getAddress(), WasHealthy: t.WasHealthy,
 				StopDelay: t.StopDelay, StopGracePeriod: t.StopGracePeriod, WritableSources: t.writableSources,
 				WritesSharedVolume:     *cmp.Or(t.WritesSharedVolume, new(len(t.writableSources) > 0)),
 				HasExtensibleStopDelay: *cmp.Or(t.HasExtensibleStopDelay, new(t.StopDelay == driver.DefaultStopDelay)),

@@ -1,6 +1,7 @@
 package docker
 
 import (
+	"encoding/binary"
 	"encoding/json"
 	"fmt"
 	"time"
@@ -67,6 +68,14 @@ type record struct {
 
 func (r *record) getIdentity() driver.Identity {
 	return driver.Identity{ID: r.ID, Service: r.Service, Slot: r.Slot, SpecHash: r.SpecHash}
+}
+
+// getAddress returns the Address of driver.Task, or 0 for a container outside the overlay.
+func (r *record) getAddress() uint32 {
+	if r.Attachment == nil || !r.Attachment.Address.Is4() {
+		return 0
+	}
+	return binary.BigEndian.Uint32(r.Attachment.Address.AsSlice())
 }
 
 func decodeRecord(label string) (decoded record, err error) {

@@ -56,7 +56,7 @@ func (d *Driver) Start(task driver.Task) driver.Status {
 	}
 	if !found {
 		record = driver.NewRecord(task.Identity, driver.Status{TaskID: task.ID, Started: true, Healthy: true}, task.Spec)
-		record.GPUMask, record.WasHealthy = task.GPUMask, task.WasHealthy
+		record.GPUMask, record.Address, record.WasHealthy = task.GPUMask, task.Address, task.WasHealthy
 		d.records[task.ID] = record
 		d.volumes.addVolumes(task.Spec)
 	}
