@@ -1,4 +1,4 @@
-# LOSS-105: a crash of the agent ended the input of `task exec` like the end of a file (partly fixed)
+# LOSS-105: a crash of the agent ended the input of `task exec` like the end of a file
 
 Found by the feature's author (a model), before any release.
 
@@ -24,12 +24,17 @@ that thread. The packaged unit has `CAP_SETUID` for that, which adds nothing to 
 - The engine could hold the descriptor in a request that it never reads. That depends on its HTTP server, and leaks a connection for each session.
 - The descriptor store of systemd would be a third mechanism, for a unit that already kills only the agent.
 
-**Test.** `TestCrashOfTheAgentDoesNotEndTheInputOfACommand`, `TestKillOfTheAgentAndItsRelayDoesNotEndTheInputOfACommand`, `TestGuardStopsTheProcessBeforeItsInputEnds`, `TestGuardOfThePackagedAgentStopsAProcessOfAnotherUser`,
-`TestRelayKeepsTheConnectionOpenWithoutTheAgent`, `TestDeathOfTheRelayIsAnErrorAndLeavesTheInputOpen`.
+**Fourth fix, which replaces the second and the third.** The kernel signals one group that is known in advance. That missed a reader in another group, as under `timeout` or `su`, a command whose PID the engine had not
+yet reported, and an agent in a user namespace. The cause was that only the worker's processes held the connection. Now the engine holds it too, from before the process starts, and no other holder has to survive.
 
-**Cost.** One process and two sockets for each session, and one more copy of its output.
+The agent posts to the container's `wait`, and sends one end of a socket pair behind that request, where the engine's HTTP server does not read. The connections of all sessions are messages in that pair. This answers both
+objections above: a container needs one request however many sessions it has, and before each session the agent checks with `SIOCOUTQ` that the descriptor is still unread. The signal, the change of the user ID and `CAP_SETUID` are gone,
+with their two tests. The relay remains for the output ([CLIENT-69](client-69-exec-output-false-alarm.md)).
 
-**What remains.** A kill of the agent and the relay together still ends the input of a reader in another process group, and of a command in the milliseconds before the engine has reported its PID
-(`TestKillOfTheAgentAndTheRelayLeavesTheInputOpen`, which is expected to fail). The kernel signals one group that is known in advance, and both cases lack that. The same holds for an agent in a user namespace, whose root is not the kernel's.
-The packaged unit kills only the agent, except with `systemctl kill`.
-A stop or a kill of Docker Engine 20.10 with live restore did not end the input, in one trial of each.
+**Test.** `TestKillOfTheAgentAndItsRelayDoesNotEndTheInputOfAReaderInAnotherSession` fails with the third fix. It and `TestCrashOfTheAgentDoesNotEndTheInputOfACommand` and `TestKillOfTheAgentAndItsRelayDoesNotEndTheInputOfACommand` use a real engine.
+`TestKillOfTheAgentAndTheRelayLeavesTheInputOpen`, `TestKeeperHoldsMoreSocketsThanOneMessageAndPassesTheEndOfInput` and `TestKeeperRefusesInputBehindAProxy` use Go's HTTP server or a proxy.
+
+**Cost.** One process for each session, and one more copy of its output. A container that has had a session with input keeps one connection to the engine until it exits, and one more for each later agent that opens such a session.
+The sessions that a crash interrupts keep their sockets for as long. Behind a proxy of the engine's socket, whose own crash would end the input, the agent refuses input without a terminal.
+
+The tests ran with Docker Engine 20.10. A stop or a kill of that engine with live restore did not end the input, in one trial of each.

@@ -54,7 +54,37 @@ func TestKillOfTheAgentAndItsRelayDoesNotEndTheInputOfACommand(t *testing.T) {
 	f.pushBusybox()
 	f.expectSuccess("service create --name web REGISTRY/busybox nc -ll -p 9000 -e cat", "")
 	t.Run("a killed port-forward resets its connections", f.checkKillOfPortForward)
-	command, input, output := f.startScript("cat && echo > /tmp/accepted")
+	f.checkKillOfAgentAndRelay("cat && echo > /tmp/accepted")
+}
+
+// readerInOwnSession runs as under su, whose command leaves the session and the process group.
+const readerInOwnSession = `busybox setsid sh -c "cat && echo > /tmp/accepted"; exit`
+
+func TestKillOfTheAgentAndItsRelayDoesNotEndTheInputOfAReaderInAnotherSession(t *testing.T) {
+	f := newFixture(t, 1)
+	f.pushBusybox()
+	f.expectSuccess("service create --name web --stop-grace-period 1s REGISTRY/busybox nc -ll -p 9000", "")
+	f.checkKillOfAgentAndRelay(readerInOwnSession)
+	f.expectSuccess("service rm web", "")
+	f.waitUntil("the removal of the container", func() bool { return len(f.listContainerIDs()) == 0 })
+}
+
+func TestLossOfTheClientDoesNotEndTheInputOfAReaderInAnotherSession(t *testing.T) {
+	f := newFixture(t, 1)
+	f.pushBusybox()
+	f.expectSuccess("service create --name web REGISTRY/busybox nc -ll -p 9000", "")
+	command, input, output := f.startScript(readerInOwnSession)
+	lo.Must(io.WriteString(input, "partial"))
+	lo.Must(io.ReadFull(output, make([]byte, len("partial"))))
+	require.NoError(t, command.Process.Kill())
+	f.waitUntil("the end of the command", func() bool { return !f.hasProcess("accepted") })
+	f.expectExitCode("quorate task exec web.1 cat /tmp/accepted", 1, "No such file")
+}
+
+// checkKillOfAgentAndRelay runs script, which copies its input to its output and then creates /tmp/accepted.
+func (f *fixture) checkKillOfAgentAndRelay(script string) {
+	t := f.t
+	command, input, output := f.startScript(script)
 	lo.Must(io.WriteString(input, "partial"))
 	lo.Must(io.ReadFull(output, make([]byte, len("partial"))))
 	agentPID := strings.TrimSpace(string(lo.Must(os.ReadFile(filepath.Join(f.directory, "worker1", "pid")))))

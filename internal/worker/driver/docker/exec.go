@@ -8,7 +8,6 @@ import (
 	"io"
 	"net"
 	"net/netip"
-	"os"
 	"path/filepath"
 	"strconv"
 	"sync/atomic"
@@ -99,8 +98,8 @@ type execProcess struct {
 	// attached uses relay as its connection.
 	attached client.HijackedResponse
 	relay    *execrelay.Connection
-	// inputGuard is nil for a process whose input has no end.
-	inputGuard *execrelay.InputGuard
+	// releaseInput is nil unless an InputKeeper has the connection. The input of a terminal does not end with its connection.
+	releaseInput func()
 	// pid is 0 until the process is known to have started. With it, a kill needs no engine.
 	pid       int
 	hasExited atomic.Bool
@@ -118,10 +117,13 @@ func (d *Driver) StartProcess(ctx context.Context, taskID uint64, command taskex
 	if !hasCapability(unix.CAP_KILL) {
 		return nil, errors.New("the worker needs root or CAP_KILL, without which it could not end the process")
 	}
-	if command.HasInput && command.Terminal == nil && os.Geteuid() != 0 && !hasCapability(unix.CAP_SETUID) {
-		return nil, errors.New("the worker needs root or CAP_SETUID, without which its crash could end the input of the process early")
-	}
 	p := &execProcess{driver: d, task: t, hasTerminal: command.Terminal != nil}
+	var keeper *execrelay.InputKeeper
+	if command.HasInput && !p.hasTerminal {
+		if keeper, err = d.ensureInputKeeper(ctx, t); err != nil {
+			return nil, err
+		}
+	}
 	size := client.ConsoleSize{Height: uint(command.Terminal.GetRows()), Width: uint(command.Terminal.GetColumns())}
 	created, err := d.getEngine().ExecCreate(ctx, t.containerID, client.ExecCreateOptions{
 		Cmd: command.Arguments, Env: command.Environment, User: command.User, WorkingDir: command.WorkingDirectory,
@@ -134,11 +136,8 @@ func (d *Driver) StartProcess(ctx context.Context, taskID uint64, command taskex
 	if err := p.saveMarker(); err != nil {
 		return nil, err
 	}
-	if err = p.attachThroughRelay(ctx, size); err == nil {
+	if err = p.attachThroughRelay(ctx, size, keeper); err == nil {
 		err = p.waitForStart(ctx)
-	}
-	if err == nil && command.HasInput && !p.hasTerminal {
-		p.inputGuard, err = p.relay.GuardInput(p.pid)
 	}
 	if err != nil {
 		return nil, errors.Join(err, p.Close())
@@ -149,8 +148,8 @@ func (d *Driver) StartProcess(ctx context.Context, taskID uint64, command taskex
 	return p, nil
 }
 
-// attachThroughRelay requests the start of the process, on a connection that its relay already holds.
-func (p *execProcess) attachThroughRelay(ctx context.Context, size client.ConsoleSize) error {
+// attachThroughRelay requests the start of the process, on a connection that its relay and keeper, which may be nil, already hold.
+func (p *execProcess) attachThroughRelay(ctx context.Context, size client.ConsoleSize, keeper *execrelay.InputKeeper) error {
 	d := p.driver
 	dialed, err := d.dialEngine(ctx)
 	if err != nil {
@@ -158,6 +157,11 @@ func (p *execProcess) attachThroughRelay(ctx context.Context, size client.Consol
 	}
 	if p.relay, err = execrelay.Start(dialed.(*net.UnixConn)); err != nil {
 		return errors.Join(err, dialed.Close())
+	}
+	if keeper != nil {
+		if p.releaseInput, err = keeper.Keep(p.relay); err != nil {
+			return err
+		}
 	}
 	relayed, err := client.New(client.WithHost(d.config.Host), client.WithAPIVersion(d.getEngine().ClientVersion()),
 		client.WithDialContext(func(context.Context, string, string) (net.Conn, error) { return p.relay, nil }))
@@ -204,7 +208,6 @@ func (p *execProcess) CloseWrite() error {
 		// A terminal's input has no end. The engine would end the output instead, and leave the process running.
 		return nil
 	}
-	defer p.inputGuard.Release()
 	return p.attached.CloseWrite()
 }
 
@@ -236,7 +239,7 @@ func (p *execProcess) Close() (err error) {
 	if !p.hasExited.Load() {
 		err = p.killSession()
 	}
-	if p.inputGuard.Release(); p.relay != nil {
+	if p.relay != nil {
 		// The relay of a process that may still run keeps its input open.
 		if _ = p.relay.Close(); err == nil {
 			p.relay.Kill()
@@ -247,5 +250,5 @@ func (p *execProcess) Close() (err error) {
 		p.killInBackground()
 		return err
 	}
-	return os.Remove(p.getMarkerPath())
+	return p.releaseProcess()
 }

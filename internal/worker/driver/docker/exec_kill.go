@@ -29,7 +29,7 @@ func (p *execProcess) saveMarker() error {
 }
 
 // killSession kills the process with all others of its session, of which the runtime has made it the leader. That includes the
-// jobs of a shell, which have their own process groups.
+// jobs of a shell, which have their own process groups, and the sessions that the children of members have created, as under su.
 func (p *execProcess) killSession() error {
 	d := p.driver
 	ctx, cancel := context.WithTimeout(d.ctx, requestTimeout)
@@ -54,36 +54,60 @@ func (p *execProcess) killSession() error {
 	}
 }
 
-func (d *Driver) killSessionMembers(t *task, leaderPID int) (hasFound bool, _ error) {
-	pids, err := d.listProcesses(t)
-	var members []*os.Process
-	for _, pid := range pids {
-		// FindProcess opens a pidfd, so the PID cannot be reused after the checks.
-		process, _ := os.FindProcess(pid)
-		defer process.Release() //nolint:errcheck // It fails only on Windows.
-		if stat, err := d.readProcessStat(pid); err == nil && stat.Session == leaderPID && d.isOfContainer(t, pid) {
-			members = append(members, process)
+// killSessionMembers stops all members before it kills one. Otherwise a reader could take the death of its writer, or of the leader, for
+// the end of its input. A stopped process also cannot orphan a child.
+func (d *Driver) killSessionMembers(t *task, leaderPID int) (hasFound bool, err error) {
+	members, sessions := map[int]*os.Process{}, map[int]bool{leaderPID: true}
+	sendSignal := func(process *os.Process, signal os.Signal) {
+		if signalErr := process.Signal(signal); !errors.Is(signalErr, os.ErrProcessDone) {
+			err = errors.Join(err, signalErr)
 		}
 	}
-	// All stop first. Otherwise the reader of a pipeline could take its writer's death for the end of its input.
-	for _, signal := range []os.Signal{syscall.SIGSTOP, syscall.SIGKILL} {
-		for _, process := range members {
-			if signalErr := process.Signal(signal); !errors.Is(signalErr, os.ErrProcessDone) {
-				err = errors.Join(err, signalErr)
+	for knownCount := -1; knownCount != len(members) && err == nil; {
+		var pids []int
+		knownCount = len(members)
+		pids, err = d.listProcesses(t)
+		for _, pid := range pids {
+			if members[pid] != nil {
+				continue
 			}
+			// FindProcess opens a pidfd, so the PID cannot be reused after the checks.
+			process, _ := os.FindProcess(pid)
+			stat, statErr := d.readProcessStat(pid)
+			if statErr != nil || !sessions[stat.Session] && members[stat.PPID] == nil || !d.isOfContainer(t, pid) {
+				_ = process.Release()
+				continue
+			}
+			members[pid], sessions[stat.Session] = process, true
+			sendSignal(process, syscall.SIGSTOP)
 		}
+	}
+	hasStoppedAll := err == nil
+	for _, process := range members {
+		if hasStoppedAll {
+			sendSignal(process, syscall.SIGKILL)
+		}
+		_ = process.Release()
 	}
 	return len(members) > 0, err
 }
 
-// killInBackground repeats killSession until it succeeds or the task has exited, and then removes the marker.
+// releaseProcess follows the end of the process.
+func (p *execProcess) releaseProcess() error {
+	if p.releaseInput != nil {
+		p.releaseInput()
+	}
+	return os.Remove(p.getMarkerPath())
+}
+
+// killInBackground repeats killSession until it succeeds or the task has exited, and then calls releaseProcess.
 func (p *execProcess) killInBackground() {
 	d := p.driver
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	d.runInBackground(func() {
 		if _ = wait.UntilNil(p.task.ctx, retryInterval, p.killSession); d.ctx.Err() == nil {
-			_ = os.Remove(p.getMarkerPath())
+			_ = p.releaseProcess()
 		}
 	})
 }

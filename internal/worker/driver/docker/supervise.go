@@ -32,6 +32,7 @@ type task struct {
 	// removed is closed when the removal of the container has ended.
 	removed chan struct{}
 	output  outputCursor
+	inputs  taskInputs
 	// command is nil unless this driver has prepared the container with a gate.
 	command *gatedCommand
 	// pendingStart is that of the task's startResult.

@@ -16,7 +16,7 @@ import (
 )
 
 // Connection is the agent's connection to the engine. It writes to the engine directly, and reads through the relay. The input of the
-// exec process therefore ends only by CloseWrite, or when both the agent and the relay have exited.
+// exec process therefore ends only by CloseWrite or, without an InputKeeper, when both the agent and the relay have exited.
 type Connection struct {
 	net.Conn
 	engine  *net.UnixConn

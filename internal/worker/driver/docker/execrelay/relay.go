@@ -1,7 +1,7 @@
 // Package execrelay is a process that shares the agent's connection to the engine for one exec process, so that a fault of the
 // agent changes neither the input nor the output of that process.
 //
-// The engine ends the input when the connection closes, exactly as at the end of a file. The relay keeps it open until the process has
+// The engine ends the input when the connection closes, exactly as at the end of a file. An InputKeeper keeps it open until the process has
 // exited. The engine also discards output that is not read soon after the exit, so the relay reads all output, and passes it to the agent.
 //
 // A program that imports the package runs as a relay, and not as itself, if its first argument is programName.
