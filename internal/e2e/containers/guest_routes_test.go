@@ -1,5 +1,3 @@
-//go:build traefik
-
 package containers
 
 import (
@@ -15,15 +13,16 @@ import (
 	"github.com/samber/lo"
 	"github.com/stretchr/testify/require"
 
+	"github.com/quorate/quorate/internal/verify/prerequisite"
 	"github.com/quorate/quorate/internal/verify/testcluster"
 	"github.com/quorate/quorate/internal/wire/directory"
 )
 
 func TestTraefikGivesAGuestOnlyItsOwnRoutes(t *testing.T) {
-	require.NotEmpty(t, *traefikPath, "needs -traefik: see docs/internals/swarm-api.md")
+	traefikPath := prerequisite.RequireProgram(t, "traefik")
 	t.Parallel()
 	f, _, machines := startMachines(t, 2, testcluster.Options{})
-	f.pushHostPrograms("traefik:v3.6", v1.Config{}, fstest.MapFS{}, *traefikPath)
+	f.pushHostPrograms("traefik:v3.6", v1.Config{}, fstest.MapFS{}, traefikPath)
 	f.pushImage("example/shop:1", "shop")
 	f.runGuide("traefik.md", "refreshseconds=15", "refreshseconds=1\n      - --global.checknewversion=false")
 	blog, wiki := f.addTenant("blog"), f.addTenant("wiki")

@@ -1,11 +1,8 @@
-//go:build traefik
-
 package containers
 
 import (
 	"context"
 	"crypto/tls"
-	"flag"
 	"fmt"
 	"io"
 	"net/http"
@@ -20,10 +17,9 @@ import (
 	"github.com/samber/lo"
 	"github.com/stretchr/testify/require"
 
+	"github.com/quorate/quorate/internal/verify/prerequisite"
 	"github.com/quorate/quorate/internal/verify/testcluster"
 )
-
-var traefikPath = flag.String("traefik", "", "path of a Traefik 3.6 executable, with which to test docs/traefik.md")
 
 // fetchThroughProxy returns the body of a successful response for host, from the proxy at address.
 func fetchThroughProxy(address, host string) (string, error) {
@@ -44,10 +40,10 @@ func fetchThroughProxy(address, host string) (string, error) {
 }
 
 func TestTraefikRoutesThroughAnUpdateAndAnOutage(t *testing.T) {
-	require.NotEmpty(t, *traefikPath, "needs -traefik: see docs/internals/swarm-api.md")
+	traefikPath := prerequisite.RequireProgram(t, "traefik")
 	t.Parallel()
 	f, cluster, machines := startMachines(t, 2, testcluster.Options{})
-	f.pushHostPrograms("traefik:v3.6", v1.Config{}, fstest.MapFS{}, *traefikPath)
+	f.pushHostPrograms("traefik:v3.6", v1.Config{}, fstest.MapFS{}, traefikPath)
 	f.expectSuccess("network update --routes on-demand", "")
 	f.pushImage("example/shop:1", "first")
 	f.pushImage("example/shop:2", "second")
