@@ -49,7 +49,7 @@ func (c *replicaController) fillSlots(s *store.Service) {
 func (c *replicaController) fillSlotsOfRevision(s *store.Service, r *store.ParsedRevision) (blocked bool) {
 	var targets *scheduler.Selector
 	for c.work.hasBudget() {
-		number, vacant := findVacantSlot(s, r)
+		number, vacant := c.findVacantSlot(s, r)
 		isMissing := s.GetMissingCount() > 0 && s.GetNewSlotRevision(c.store) == r
 		if vacant == nil && !isMissing {
 			return false
@@ -111,8 +111,14 @@ func (c *replicaController) fillSlotsOfRevision(s *store.Service, r *store.Parse
 	return false
 }
 
-// findVacantSlot returns a vacant slot of a replicated service that has revision r, or a nil slot.
-func findVacantSlot(s *store.Service, r *store.ParsedRevision) (number uint32, vacant *store.Slot) {
+// findVacantSlot returns a vacant slot of a replicated service that has revision r, or a nil slot. The slot of a completed claim
+// comes first, because it may be the only one that fits.
+func (c *replicaController) findVacantSlot(s *store.Service, r *store.ParsedRevision) (number uint32, vacant *store.Slot) {
+	if claim := c.work.claim; claim.GetPredecessorId() != 0 {
+		if vacant = s.GetSlot(claim.GetSlot()); vacant != nil && vacant.Phase == store.PhaseVacant && s.GetSlotRevision(vacant) == r {
+			return claim.GetSlot(), vacant
+		}
+	}
 	if number, vacant = s.FindFirstSlot(store.PhaseVacant); vacant == nil || s.GetSlotRevision(vacant) == r {
 		return number, vacant
 	}

@@ -32,7 +32,18 @@ func (c currentTaskRules) mayMoveBack(s *store.Service) bool {
 		!s.Config.Spec.GetUpdate().GetStopFirst() && !c.store.MountsVolumes(s)
 }
 
-// recordRegionLoss counts t, which an eviction has just stopped.
+// isReplacedAfterEviction reports whether an eviction has given the slot of t, which is ending, to a task on another worker. The
+// worker of t may have returned since.
+func (c *taskController) isReplacedAfterEviction(t *store.Task) bool {
+	sl := c.store.FindService(t.Template.ServiceID).GetSlot(t.Slot)
+	if sl == nil || !sl.HasEvictedPredecessor || sl.PredecessorID != t.ID {
+		return false
+	}
+	successor := c.store.FindTask(sl.TaskID)
+	return successor != nil && !successor.IsStopping() && store.GetWorkerIndex(successor.ID) != store.GetWorkerIndex(t.ID)
+}
+
+// recordRegionLoss counts t, which has just ended after an eviction.
 func (c *taskController) recordRegionLoss(t *store.Task) {
 	s, region := c.store.EditServiceOf(t), c.store.GetWorkerOf(t.ID).Spec.GetRegion()
 	if region == "" || !c.rules.mayMoveBack(s) {

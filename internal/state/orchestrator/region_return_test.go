@@ -11,6 +11,7 @@ import (
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/internal/state/store"
+	"github.com/quorate/quorate/internal/wire/statepb"
 )
 
 const (
@@ -77,6 +78,41 @@ func TestRegionGetsItsReplicasBackAndKeepsItsGlobalTasks(t *testing.T) {
 	s.requireRegionCounts("web", 0, 8, 8, 8)
 	s.runSeconds(40)
 	s.requireRegionCounts("web", 6, 6, 6, 6)
+}
+
+func TestRegionThatReturnsBeforeTheReplacementsAreReadyGetsItsReplicasBack(t *testing.T) {
+	s := newRegionalSimulation(t, 4)
+	s.deployAndSettle(makeServiceSpec("web", "v1", 8))
+	var exits []*statepb.TaskStatusUpdate
+	for task := range s.fleet.store.Workers.Get(0).Tasks.All() {
+		exits = append(exits, &statepb.TaskStatusUpdate{TaskId: task.ID, Exited: true, ExitCode: -1})
+	}
+	s.setWorkersDown(true, 0)
+	s.requireChanges(s.passTimeWithoutUpdates(20_000), 2, 0, api.CauseKind_CAUSE_KIND_WORKER_DOWN)
+	s.setWorkersDown(false, 0)
+	s.applyStatusUpdates(exits...)
+	s.runSeconds(350)
+	counts := s.countTasksBy("web", (*api.WorkerSpec).GetRegion)
+	s.require(counts["north"] == 2, "the regions have %v tasks, expected 2 in each", counts)
+}
+
+func TestRegionGetsItsReplicasBackIfTheirFirstReplacementsFail(t *testing.T) {
+	s := newRegionalSimulation(t, 4)
+	s.deployAndSettle(makeServiceSpec("web", "v1", 8))
+	s.setWorkersDown(true, 0)
+	var exits []*statepb.TaskStatusUpdate
+	for _, change := range s.passTimeWithoutUpdates(20_000) {
+		exits = append(exits, &statepb.TaskStatusUpdate{TaskId: change.TaskID, Exited: true, ExitCode: 1})
+	}
+	s.requireChanges(append(s.applyStatusUpdates(exits...).TaskChanges, s.passTimeWithoutUpdates(20_000)...), 2, 2, api.CauseKind_CAUSE_KIND_TASK_EXIT)
+	s.setWorkersDown(false, 0)
+	var err error
+	s.fleet, err = reloadFleet(s.fleet)
+	s.requireNoError(err)
+	s.runSeconds(10)
+	s.require(s.countTasksBy("web", (*api.WorkerSpec).GetRegion)["north"] == 0, "the replacements have not taken over")
+	s.runSeconds(340)
+	s.requireRegionCounts("web", 2, 2, 2, 2)
 }
 
 func TestRegionGetsNoMoreReplicasThanItLost(t *testing.T) {

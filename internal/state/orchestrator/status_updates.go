@@ -73,6 +73,9 @@ func (o *Orchestrator) applyExit(t *store.Task, statusUpdate *statepb.TaskStatus
 	o.store.WriteTask(t, nil)
 	o.effects.recordEnd(t, cause, api.EndReason_END_REASON_EXITED).exit = s.Exits[len(s.Exits)-1]
 	o.store.Queues.Enqueue(s)
+	if o.tasks.isReplacedAfterEviction(t) {
+		o.tasks.recordRegionLoss(t)
+	}
 
 	// A task that is meant to run to completion has not failed by doing so.
 	completed := statusUpdate.GetExitCode() == 0 && s.Config.Spec.GetRestart().GetCondition() != api.RestartCondition_RESTART_CONDITION_ANY

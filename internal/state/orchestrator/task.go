@@ -159,7 +159,7 @@ func (c *taskController) stopTask(id uint64, cause *api.Cause, reason api.EndRea
 	next.RemovedAt, next.Cause, next.UpdatedAtMs = w.ChangeCounter, cause, c.store.TimeMs
 	next.Lost = t.Lost || c.store.IsBypassed(w)
 	c.store.WriteTask(t, &next)
-	if c.effects.recordEnd(t, cause, reason).reason == api.EndReason_END_REASON_EVICTED {
+	if c.effects.recordEnd(t, cause, reason).reason == api.EndReason_END_REASON_EVICTED || c.isReplacedAfterEviction(t) {
 		c.recordRegionLoss(t)
 	}
 }

@@ -3,6 +3,7 @@ package orchestrator
 import (
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/internal/state/store"
+	"github.com/quorate/quorate/internal/wire/statepb"
 )
 
 // workQueue holds the work that the commands of the current block have caused, and the budget for it.
@@ -33,8 +34,8 @@ type workQueue struct {
 	volumeUsers map[store.VolumeID][]uint32
 	// hasExpensiveVolumeCheck is set once the block has checked a slot with more than maxCheapVolumeReads.
 	hasExpensiveVolumeCheck bool
-	// hasClaim is set during the turn in which a service takes the resources of its victims.
-	hasClaim bool
+	// claim is set during the turn in which a service takes the resources of its victims.
+	claim *statepb.PreemptionClaim
 }
 
 func (q *workQueue) hasBudget() bool { return q.store.Block.Cost < q.limit }

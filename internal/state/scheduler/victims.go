@@ -22,7 +22,8 @@ type Victim struct {
 	Task    *store.Task
 	Service *store.Service
 	Slot    uint32
-	Amount  store.Amount
+	// Amount omits what other replicas have claimed.
+	Amount store.Amount
 	// rank is that of Service, or rankStopping.
 	rank store.Rank
 	// share is the part of the deficit that the victim covers, in thousandths of each resource.
@@ -36,12 +37,14 @@ const rankStopping = store.RankLow + 1
 type PreemptionRequest struct {
 	Service  *store.Service
 	Revision *store.ParsedRevision
-	// Slot is 0 unless the replica depends on one worker.
+	// Slot is 0 unless the replica depends on one worker, or has a Predecessor.
 	Slot uint32
+	// Predecessor is set if the replica is held until that task stops. On its worker, the replica takes over its resources.
+	Predecessor *store.Task
 	// HighestRank is that of the most important victims.
 	HighestRank store.Rank
-	// ClaimedTasks holds the IDs of the stopping tasks whose resources other replicas wait for.
-	ClaimedTasks map[uint64]bool
+	// ClaimedAmounts holds, by the ID of a stopping task, the part of its resources that other replicas wait for.
+	ClaimedAmounts map[uint64]store.Amount
 	// Group is the result of FindPlaceableGroup if the replica's volumes need a worker, which must take all its members.
 	Group *store.VolumeGroup
 }
@@ -62,6 +65,11 @@ func (request *PreemptionRequest) GetDemand() (demand store.Amount) {
 		}
 	}
 	return demand
+}
+
+// ReplacesPredecessorOn reports whether the Predecessor of request is on the worker with index.
+func (request *PreemptionRequest) ReplacesPredecessorOn(index uint32) bool {
+	return request.Predecessor != nil && store.GetWorkerIndex(request.Predecessor.ID) == index
 }
 
 // FindPlaceableGroup returns the group of a slot whose volumes need a worker, or nil if room on a worker is not all that it lacks.
@@ -103,8 +111,12 @@ func GetStopTimeoutMs(st *store.Store, t *store.Task) int64 {
 // lowest priority first, and among them the largest. found is false if no victims help, or if none are needed.
 func (sc *Scheduler) PlanPreemption(request *PreemptionRequest, w *store.Worker) (plan PreemptionPlan, found bool) {
 	sc.store.Block.Cost += victimReadCost * (1 + w.Tasks.Len() + len(w.Reservations))
-	deficit := measureDeficit(request, w)
-	if !deficit.HasPositivePart() || !w.HasCapacity(request.GetDemand()) || !sc.acceptsRequest(request, w.CopyWithFreed(store.ParseAmount(deficit.MakeRecord()))) {
+	target := w
+	if request.ReplacesPredecessorOn(w.Index) {
+		target = w.CopyWithoutTask(request.Predecessor.ID)
+	}
+	deficit := measureDeficit(request, target)
+	if !deficit.HasPositivePart() || !w.HasCapacity(request.GetDemand()) || !sc.acceptsRequest(request, target.CopyWithFreed(store.ParseAmount(deficit.MakeRecord()))) {
 		return plan, false
 	}
 	candidates := sc.listCandidates(request, w)
@@ -192,7 +204,8 @@ func (sc *Scheduler) listCandidates(request *PreemptionRequest, w *store.Worker)
 		s := sc.store.FindService(t.Template.ServiceID)
 		candidate, sl := Victim{Task: t, Service: s, Slot: t.Slot, Amount: t.Template.GetAmount(), rank: s.GetRank()}, s.GetSlot(t.Slot)
 		if t.IsStopping() {
-			isExpected := !request.ClaimedTasks[t.ID] && sc.store.ClockMs-t.UpdatedClockMs < GetStopTimeoutMs(sc.store, t)
+			candidate.Amount = candidate.Amount.Add(request.ClaimedAmounts[t.ID], -1)
+			isExpected := candidate.Amount.HasPositivePart() && sc.store.ClockMs-t.UpdatedClockMs < GetStopTimeoutMs(sc.store, t)
 			if candidate.rank = rankStopping; isExpected && (sl == nil || s.GetRank() >= request.HighestRank) {
 				candidates = append(candidates, candidate)
 			}

@@ -71,6 +71,11 @@ func (p *priorities) HasPreemptors() bool {
 	return p.pendingCounts[RankHigh] > 0 || p.HasLowServices() && p.pendingCounts[RankNormal] > 0
 }
 
+// MakePendingKey returns the key in priorities.Pending of the service with rank and index.
+func MakePendingKey(rank Rank, index uint32) uint64 {
+	return uint64(rank)<<ServiceIndexBits | uint64(index)
+}
+
 // GetPendingRank returns the rank in a key of priorities.Pending.
 func GetPendingRank(key uint64) Rank { return Rank(key >> ServiceIndexBits) }
 
@@ -95,7 +100,7 @@ func (st *Store) countPendingService(s *Service, delta int) {
 	if s.pendingRank == rankNone {
 		return
 	}
-	indexKey(&st.Priorities.Pending, uint64(s.pendingRank)<<ServiceIndexBits|uint64(s.GetIndex()), delta)
+	indexKey(&st.Priorities.Pending, MakePendingKey(s.pendingRank, s.GetIndex()), delta)
 	st.Priorities.pendingCounts[s.pendingRank] += int32(delta)
 	st.Queues.rankCounts[s.pendingRank] += int32(delta * CountIf(s.QueuePosition != 0))
 }
@@ -121,6 +126,11 @@ func (a Amount) MakeRecord() *statepb.ResourceAmount {
 // Add returns a plus count times other.
 func (a Amount) Add(other Amount, count int64) Amount {
 	return Amount{a.CPUMillis + count*other.CPUMillis, a.MemoryMiB + count*other.MemoryMiB, a.GPUs + count*other.GPUs}
+}
+
+// Intersect returns the smaller amount of each resource in a and other.
+func (a Amount) Intersect(other Amount) Amount {
+	return Amount{min(a.CPUMillis, other.CPUMillis), min(a.MemoryMiB, other.MemoryMiB), min(a.GPUs, other.GPUs)}
 }
 
 // HasPositivePart reports whether a has more than 0 of any resource.
@@ -170,6 +180,7 @@ func (st *Store) CopyPreemptionRecord() *statepb.PreemptionRecord {
 	return &statepb.PreemptionRecord{
 		ServiceCursor: record.GetServiceCursor(), Pass: record.GetPass(), Cursor: record.GetCursor(),
 		ResumeClockMs: record.GetResumeClockMs(), RateClockMs: record.GetRateClockMs(), Claims: slices.Clone(record.GetClaims()),
+		HighSweep: record.GetHighSweep(),
 	}
 }
 

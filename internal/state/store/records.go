@@ -111,6 +111,7 @@ func FillSlotRecord(record *statepb.SlotRecord, serviceID uint64, number uint32,
 		ServiceId: serviceID, Number: number, Phase: uint32(sl.Phase), TaskId: sl.TaskID, PredecessorId: sl.PredecessorID,
 		Moving: sl.Moving, Rollout: sl.Rollout, Cause: sl.Cause, Revision: sl.Revision, Exempt: sl.Exempt,
 		AwaitedTaskId: sl.AwaitedTaskID, AwaitedWorker: sl.AwaitedWorker, Reservation: sl.Reservation,
+		HasEvictedPredecessor: sl.HasEvictedPredecessor, HasSecondTask: sl.HasSecondTask,
 	}
 	if last := sl.lastTask; last != nil {
 		record.LastTaskId, record.LastWorker = last.ID, last.Worker
@@ -129,6 +130,7 @@ func ParseSlotRecord(record *statepb.SlotRecord) Slot {
 		Phase: Phase(record.GetPhase()), TaskID: record.GetTaskId(), PredecessorID: record.GetPredecessorId(),
 		Moving: record.GetMoving(), Rollout: record.GetRollout(), Cause: record.GetCause(), Revision: record.GetRevision(), Exempt: record.GetExempt(),
 		AwaitedTaskID: record.GetAwaitedTaskId(), AwaitedWorker: record.GetAwaitedWorker(), Reservation: record.GetReservation(),
+		HasEvictedPredecessor: record.GetHasEvictedPredecessor(), HasSecondTask: record.GetHasSecondTask(),
 	}
 	if id := record.GetLastTaskId(); id != 0 {
 		sl.lastTask = &TaskLocation{id, record.GetLastWorker()}

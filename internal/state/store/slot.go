@@ -34,6 +34,8 @@ type Slot struct {
 	// Exempt is set while the slot has no task for a reason other than an update, such as an eviction. A rollout does
 	// not wait for such a slot if it fits on no worker.
 	Exempt bool
+	// These are the fields of statepb.SlotRecord. WriteSlot maintains them.
+	HasEvictedPredecessor, HasSecondTask bool
 }
 
 // Settle returns the slot in the phase of an assigned task that may stay on its worker.
@@ -160,6 +162,23 @@ func (st *Store) normalizeSlot(s *Service, previous, next *Slot) {
 	}
 	if st.IsLevel1() {
 		next.Revision, next.Exempt, next.lastTask = 0, false, nil
+	}
+	if next.PredecessorID == 0 || next.Phase == PhaseAwaitingExit {
+		next.HasEvictedPredecessor, next.HasSecondTask = false, false
+	} else if !st.IsBelowLevel6() && !st.isLoading() {
+		st.updatePredecessorFlags(previous, next)
+	}
+}
+
+// updatePredecessorFlags is normalizeSlot for a slot whose predecessor is assigned. The flags outlast the exit of the slot's task,
+// and the return of the predecessor's worker.
+func (st *Store) updatePredecessorFlags(previous, next *Slot) {
+	hasSamePredecessor, w := previous != nil && previous.PredecessorID == next.PredecessorID, st.GetWorkerOf(next.PredecessorID)
+	next.HasEvictedPredecessor = hasSamePredecessor && previous.HasEvictedPredecessor || w.Evicted && !w.IsDraining()
+	if t := st.FindTask(next.TaskID); t != nil {
+		next.HasSecondTask = !t.Held
+	} else {
+		next.HasSecondTask = hasSamePredecessor && previous.HasSecondTask
 	}
 }
 

@@ -325,8 +325,10 @@ type PreemptionRecord struct {
 	// The sweep does not continue before this time.
 	ResumeClockMs int64 `protobuf:"varint,4,opt,name=resume_clock_ms,json=resumeClockMs,proto3" json:"resume_clock_ms,omitempty"`
 	// The time until which the victims so far have used up the rate limit.
-	RateClockMs   int64              `protobuf:"varint,5,opt,name=rate_clock_ms,json=rateClockMs,proto3" json:"rate_clock_ms,omitempty"`
-	Claims        []*PreemptionClaim `protobuf:"bytes,6,rep,name=claims,proto3" json:"claims,omitempty"`
+	RateClockMs int64              `protobuf:"varint,5,opt,name=rate_clock_ms,json=rateClockMs,proto3" json:"rate_clock_ms,omitempty"`
+	Claims      []*PreemptionClaim `protobuf:"bytes,6,rep,name=claims,proto3" json:"claims,omitempty"`
+	// From feature level 6, the services with the priority high have this sweep, which interrupts that of the others.
+	HighSweep     *SweepRecord `protobuf:"bytes,7,opt,name=high_sweep,json=highSweep,proto3" json:"high_sweep,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -403,11 +405,88 @@ func (x *PreemptionRecord) GetClaims() []*PreemptionClaim {
 	return nil
 }
 
+func (x *PreemptionRecord) GetHighSweep() *SweepRecord {
+	if x != nil {
+		return x.HighSweep
+	}
+	return nil
+}
+
+// SweepRecord is the progress of one sweep. The cursors are as in PreemptionRecord.
+type SweepRecord struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	ServiceCursor uint64                 `protobuf:"varint,1,opt,name=service_cursor,json=serviceCursor,proto3" json:"service_cursor,omitempty"`
+	Pass          uint32                 `protobuf:"varint,2,opt,name=pass,proto3" json:"pass,omitempty"`
+	Cursor        uint64                 `protobuf:"varint,3,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	// The time at which the sweep begins, or has begun.
+	StartClockMs  int64 `protobuf:"varint,4,opt,name=start_clock_ms,json=startClockMs,proto3" json:"start_clock_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SweepRecord) Reset() {
+	*x = SweepRecord{}
+	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SweepRecord) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SweepRecord) ProtoMessage() {}
+
+func (x *SweepRecord) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SweepRecord.ProtoReflect.Descriptor instead.
+func (*SweepRecord) Descriptor() ([]byte, []int) {
+	return file_internal_wire_statepb_fleet_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *SweepRecord) GetServiceCursor() uint64 {
+	if x != nil {
+		return x.ServiceCursor
+	}
+	return 0
+}
+
+func (x *SweepRecord) GetPass() uint32 {
+	if x != nil {
+		return x.Pass
+	}
+	return 0
+}
+
+func (x *SweepRecord) GetCursor() uint64 {
+	if x != nil {
+		return x.Cursor
+	}
+	return 0
+}
+
+func (x *SweepRecord) GetStartClockMs() int64 {
+	if x != nil {
+		return x.StartClockMs
+	}
+	return 0
+}
+
 // PreemptionClaim keeps the resources of preempted tasks for a pending replica until they have all exited.
 type PreemptionClaim struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	ServiceId uint64                 `protobuf:"varint,1,opt,name=service_id,json=serviceId,proto3" json:"service_id,omitempty"`
-	// 0 unless the slot is unplaced.
+	// 0 unless the slot is unplaced, or has predecessor_id.
 	Slot        uint32 `protobuf:"varint,2,opt,name=slot,proto3" json:"slot,omitempty"`
 	WorkerIndex uint32 `protobuf:"varint,3,opt,name=worker_index,json=workerIndex,proto3" json:"worker_index,omitempty"`
 	// The stopping tasks that still have a part of demand.
@@ -417,14 +496,20 @@ type PreemptionClaim struct {
 	Reserved      *ResourceAmount `protobuf:"bytes,6,opt,name=reserved,proto3" json:"reserved,omitempty"`
 	ExpiryClockMs int64           `protobuf:"varint,7,opt,name=expiry_clock_ms,json=expiryClockMs,proto3" json:"expiry_clock_ms,omitempty"`
 	// The revision of the replica. From feature level 6.
-	Revision      uint64 `protobuf:"varint,8,opt,name=revision,proto3" json:"revision,omitempty"`
+	Revision uint64 `protobuf:"varint,8,opt,name=revision,proto3" json:"revision,omitempty"`
+	// The part of demand that each of victim_ids has. Other claims may have the rest of a victim. Below feature level 6 this is
+	// empty, and the claim has all of each victim.
+	VictimShares []*ResourceAmount `protobuf:"bytes,9,rep,name=victim_shares,json=victimShares,proto3" json:"victim_shares,omitempty"`
+	// The task that the replica replaces once it is prepared, or 0. If that is on the same worker, demand omits what it reserves.
+	// From feature level 6.
+	PredecessorId uint64 `protobuf:"varint,10,opt,name=predecessor_id,json=predecessorId,proto3" json:"predecessor_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PreemptionClaim) Reset() {
 	*x = PreemptionClaim{}
-	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[2]
+	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -436,7 +521,7 @@ func (x *PreemptionClaim) String() string {
 func (*PreemptionClaim) ProtoMessage() {}
 
 func (x *PreemptionClaim) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[2]
+	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -449,7 +534,7 @@ func (x *PreemptionClaim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PreemptionClaim.ProtoReflect.Descriptor instead.
 func (*PreemptionClaim) Descriptor() ([]byte, []int) {
-	return file_internal_wire_statepb_fleet_proto_rawDescGZIP(), []int{2}
+	return file_internal_wire_statepb_fleet_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *PreemptionClaim) GetServiceId() uint64 {
@@ -508,6 +593,20 @@ func (x *PreemptionClaim) GetRevision() uint64 {
 	return 0
 }
 
+func (x *PreemptionClaim) GetVictimShares() []*ResourceAmount {
+	if x != nil {
+		return x.VictimShares
+	}
+	return nil
+}
+
+func (x *PreemptionClaim) GetPredecessorId() uint64 {
+	if x != nil {
+		return x.PredecessorId
+	}
+	return 0
+}
+
 // ResourceAmount is an amount of each resource that preemption frees.
 type ResourceAmount struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -520,7 +619,7 @@ type ResourceAmount struct {
 
 func (x *ResourceAmount) Reset() {
 	*x = ResourceAmount{}
-	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[3]
+	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -532,7 +631,7 @@ func (x *ResourceAmount) String() string {
 func (*ResourceAmount) ProtoMessage() {}
 
 func (x *ResourceAmount) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[3]
+	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -545,7 +644,7 @@ func (x *ResourceAmount) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResourceAmount.ProtoReflect.Descriptor instead.
 func (*ResourceAmount) Descriptor() ([]byte, []int) {
-	return file_internal_wire_statepb_fleet_proto_rawDescGZIP(), []int{3}
+	return file_internal_wire_statepb_fleet_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ResourceAmount) GetCpuMillis() uint32 {
@@ -585,7 +684,7 @@ type PeerScanRecord struct {
 
 func (x *PeerScanRecord) Reset() {
 	*x = PeerScanRecord{}
-	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[4]
+	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -597,7 +696,7 @@ func (x *PeerScanRecord) String() string {
 func (*PeerScanRecord) ProtoMessage() {}
 
 func (x *PeerScanRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[4]
+	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -610,7 +709,7 @@ func (x *PeerScanRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerScanRecord.ProtoReflect.Descriptor instead.
 func (*PeerScanRecord) Descriptor() ([]byte, []int) {
-	return file_internal_wire_statepb_fleet_proto_rawDescGZIP(), []int{4}
+	return file_internal_wire_statepb_fleet_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *PeerScanRecord) GetCursor() uint32 {
@@ -685,7 +784,7 @@ type WorkerRecord struct {
 
 func (x *WorkerRecord) Reset() {
 	*x = WorkerRecord{}
-	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[5]
+	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -697,7 +796,7 @@ func (x *WorkerRecord) String() string {
 func (*WorkerRecord) ProtoMessage() {}
 
 func (x *WorkerRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[5]
+	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -710,7 +809,7 @@ func (x *WorkerRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WorkerRecord.ProtoReflect.Descriptor instead.
 func (*WorkerRecord) Descriptor() ([]byte, []int) {
-	return file_internal_wire_statepb_fleet_proto_rawDescGZIP(), []int{5}
+	return file_internal_wire_statepb_fleet_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *WorkerRecord) GetIndex() uint32 {
@@ -885,7 +984,7 @@ type ExclusionList struct {
 
 func (x *ExclusionList) Reset() {
 	*x = ExclusionList{}
-	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[6]
+	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -897,7 +996,7 @@ func (x *ExclusionList) String() string {
 func (*ExclusionList) ProtoMessage() {}
 
 func (x *ExclusionList) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[6]
+	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -910,7 +1009,7 @@ func (x *ExclusionList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExclusionList.ProtoReflect.Descriptor instead.
 func (*ExclusionList) Descriptor() ([]byte, []int) {
-	return file_internal_wire_statepb_fleet_proto_rawDescGZIP(), []int{6}
+	return file_internal_wire_statepb_fleet_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ExclusionList) GetEntries() []*Exclusion {
@@ -931,7 +1030,7 @@ type Exclusion struct {
 
 func (x *Exclusion) Reset() {
 	*x = Exclusion{}
-	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[7]
+	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -943,7 +1042,7 @@ func (x *Exclusion) String() string {
 func (*Exclusion) ProtoMessage() {}
 
 func (x *Exclusion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[7]
+	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -956,7 +1055,7 @@ func (x *Exclusion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Exclusion.ProtoReflect.Descriptor instead.
 func (*Exclusion) Descriptor() ([]byte, []int) {
-	return file_internal_wire_statepb_fleet_proto_rawDescGZIP(), []int{7}
+	return file_internal_wire_statepb_fleet_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Exclusion) GetServiceId() uint64 {
@@ -986,7 +1085,7 @@ type TemplateRecord struct {
 
 func (x *TemplateRecord) Reset() {
 	*x = TemplateRecord{}
-	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[8]
+	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -998,7 +1097,7 @@ func (x *TemplateRecord) String() string {
 func (*TemplateRecord) ProtoMessage() {}
 
 func (x *TemplateRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[8]
+	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1011,7 +1110,7 @@ func (x *TemplateRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TemplateRecord.ProtoReflect.Descriptor instead.
 func (*TemplateRecord) Descriptor() ([]byte, []int) {
-	return file_internal_wire_statepb_fleet_proto_rawDescGZIP(), []int{8}
+	return file_internal_wire_statepb_fleet_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *TemplateRecord) GetServiceName() string {
@@ -1087,7 +1186,7 @@ type TaskRecord struct {
 
 func (x *TaskRecord) Reset() {
 	*x = TaskRecord{}
-	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[9]
+	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1099,7 +1198,7 @@ func (x *TaskRecord) String() string {
 func (*TaskRecord) ProtoMessage() {}
 
 func (x *TaskRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[9]
+	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1112,7 +1211,7 @@ func (x *TaskRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TaskRecord.ProtoReflect.Descriptor instead.
 func (*TaskRecord) Descriptor() ([]byte, []int) {
-	return file_internal_wire_statepb_fleet_proto_rawDescGZIP(), []int{9}
+	return file_internal_wire_statepb_fleet_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *TaskRecord) GetId() uint64 {
@@ -1342,14 +1441,18 @@ type SlotRecord struct {
 	// The index of the worker that an unplaced slot of a replicated service waits for. From feature level 3.
 	AwaitedWorker uint32 `protobuf:"varint,51,opt,name=awaited_worker,json=awaitedWorker,proto3" json:"awaited_worker,omitempty"`
 	// From feature level 4.
-	Reservation   *ReservationRecord `protobuf:"bytes,70,opt,name=reservation,proto3" json:"reservation,omitempty"`
+	Reservation *ReservationRecord `protobuf:"bytes,70,opt,name=reservation,proto3" json:"reservation,omitempty"`
+	// The worker of the predecessor has been evicted, and may have returned since. From feature level 6.
+	HasEvictedPredecessor bool `protobuf:"varint,220,opt,name=has_evicted_predecessor,json=hasEvictedPredecessor,proto3" json:"has_evicted_predecessor,omitempty"`
+	// The newest task of the slot has started beside the predecessor, without a hold. From feature level 6.
+	HasSecondTask bool `protobuf:"varint,221,opt,name=has_second_task,json=hasSecondTask,proto3" json:"has_second_task,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SlotRecord) Reset() {
 	*x = SlotRecord{}
-	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[10]
+	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1361,7 +1464,7 @@ func (x *SlotRecord) String() string {
 func (*SlotRecord) ProtoMessage() {}
 
 func (x *SlotRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[10]
+	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1374,7 +1477,7 @@ func (x *SlotRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SlotRecord.ProtoReflect.Descriptor instead.
 func (*SlotRecord) Descriptor() ([]byte, []int) {
-	return file_internal_wire_statepb_fleet_proto_rawDescGZIP(), []int{10}
+	return file_internal_wire_statepb_fleet_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *SlotRecord) GetServiceId() uint64 {
@@ -1489,6 +1592,20 @@ func (x *SlotRecord) GetReservation() *ReservationRecord {
 	return nil
 }
 
+func (x *SlotRecord) GetHasEvictedPredecessor() bool {
+	if x != nil {
+		return x.HasEvictedPredecessor
+	}
+	return false
+}
+
+func (x *SlotRecord) GetHasSecondTask() bool {
+	if x != nil {
+		return x.HasSecondTask
+	}
+	return false
+}
+
 // ReservationRecord is what a slot without a task keeps of the worker of its last task, or of the one that has its local volumes.
 type ReservationRecord struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -1508,7 +1625,7 @@ type ReservationRecord struct {
 
 func (x *ReservationRecord) Reset() {
 	*x = ReservationRecord{}
-	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[11]
+	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1520,7 +1637,7 @@ func (x *ReservationRecord) String() string {
 func (*ReservationRecord) ProtoMessage() {}
 
 func (x *ReservationRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[11]
+	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1533,7 +1650,7 @@ func (x *ReservationRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReservationRecord.ProtoReflect.Descriptor instead.
 func (*ReservationRecord) Descriptor() ([]byte, []int) {
-	return file_internal_wire_statepb_fleet_proto_rawDescGZIP(), []int{11}
+	return file_internal_wire_statepb_fleet_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ReservationRecord) GetWorkerIndex() uint32 {
@@ -1631,7 +1748,7 @@ type VolumeClaimRecord struct {
 
 func (x *VolumeClaimRecord) Reset() {
 	*x = VolumeClaimRecord{}
-	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[12]
+	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1643,7 +1760,7 @@ func (x *VolumeClaimRecord) String() string {
 func (*VolumeClaimRecord) ProtoMessage() {}
 
 func (x *VolumeClaimRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[12]
+	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1656,7 +1773,7 @@ func (x *VolumeClaimRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VolumeClaimRecord.ProtoReflect.Descriptor instead.
 func (*VolumeClaimRecord) Descriptor() ([]byte, []int) {
-	return file_internal_wire_statepb_fleet_proto_rawDescGZIP(), []int{12}
+	return file_internal_wire_statepb_fleet_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *VolumeClaimRecord) GetKey() []byte {
@@ -1828,7 +1945,7 @@ type VolumeLocationRecord struct {
 
 func (x *VolumeLocationRecord) Reset() {
 	*x = VolumeLocationRecord{}
-	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[13]
+	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1840,7 +1957,7 @@ func (x *VolumeLocationRecord) String() string {
 func (*VolumeLocationRecord) ProtoMessage() {}
 
 func (x *VolumeLocationRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[13]
+	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1853,7 +1970,7 @@ func (x *VolumeLocationRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VolumeLocationRecord.ProtoReflect.Descriptor instead.
 func (*VolumeLocationRecord) Descriptor() ([]byte, []int) {
-	return file_internal_wire_statepb_fleet_proto_rawDescGZIP(), []int{13}
+	return file_internal_wire_statepb_fleet_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *VolumeLocationRecord) GetKey() []byte {
@@ -1902,7 +2019,7 @@ type RestartRecord struct {
 
 func (x *RestartRecord) Reset() {
 	*x = RestartRecord{}
-	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[14]
+	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1914,7 +2031,7 @@ func (x *RestartRecord) String() string {
 func (*RestartRecord) ProtoMessage() {}
 
 func (x *RestartRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[14]
+	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1927,7 +2044,7 @@ func (x *RestartRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestartRecord.ProtoReflect.Descriptor instead.
 func (*RestartRecord) Descriptor() ([]byte, []int) {
-	return file_internal_wire_statepb_fleet_proto_rawDescGZIP(), []int{14}
+	return file_internal_wire_statepb_fleet_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *RestartRecord) GetDueClockMs() int64 {
@@ -2035,7 +2152,7 @@ type ServiceRecord struct {
 
 func (x *ServiceRecord) Reset() {
 	*x = ServiceRecord{}
-	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[15]
+	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2047,7 +2164,7 @@ func (x *ServiceRecord) String() string {
 func (*ServiceRecord) ProtoMessage() {}
 
 func (x *ServiceRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[15]
+	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2060,7 +2177,7 @@ func (x *ServiceRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceRecord.ProtoReflect.Descriptor instead.
 func (*ServiceRecord) Descriptor() ([]byte, []int) {
-	return file_internal_wire_statepb_fleet_proto_rawDescGZIP(), []int{15}
+	return file_internal_wire_statepb_fleet_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ServiceRecord) GetId() uint64 {
@@ -2286,7 +2403,7 @@ type QuotaRecord struct {
 
 func (x *QuotaRecord) Reset() {
 	*x = QuotaRecord{}
-	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[16]
+	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2298,7 +2415,7 @@ func (x *QuotaRecord) String() string {
 func (*QuotaRecord) ProtoMessage() {}
 
 func (x *QuotaRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[16]
+	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2311,7 +2428,7 @@ func (x *QuotaRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QuotaRecord.ProtoReflect.Descriptor instead.
 func (*QuotaRecord) Descriptor() ([]byte, []int) {
-	return file_internal_wire_statepb_fleet_proto_rawDescGZIP(), []int{16}
+	return file_internal_wire_statepb_fleet_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *QuotaRecord) GetPrefix() string {
@@ -2352,7 +2469,7 @@ type TaskIDList struct {
 
 func (x *TaskIDList) Reset() {
 	*x = TaskIDList{}
-	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[17]
+	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2364,7 +2481,7 @@ func (x *TaskIDList) String() string {
 func (*TaskIDList) ProtoMessage() {}
 
 func (x *TaskIDList) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[17]
+	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2377,7 +2494,7 @@ func (x *TaskIDList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TaskIDList.ProtoReflect.Descriptor instead.
 func (*TaskIDList) Descriptor() ([]byte, []int) {
-	return file_internal_wire_statepb_fleet_proto_rawDescGZIP(), []int{17}
+	return file_internal_wire_statepb_fleet_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *TaskIDList) GetIds() []uint64 {
@@ -2407,7 +2524,7 @@ type JobRecord struct {
 
 func (x *JobRecord) Reset() {
 	*x = JobRecord{}
-	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[18]
+	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2419,7 +2536,7 @@ func (x *JobRecord) String() string {
 func (*JobRecord) ProtoMessage() {}
 
 func (x *JobRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[18]
+	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2432,7 +2549,7 @@ func (x *JobRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JobRecord.ProtoReflect.Descriptor instead.
 func (*JobRecord) Descriptor() ([]byte, []int) {
-	return file_internal_wire_statepb_fleet_proto_rawDescGZIP(), []int{18}
+	return file_internal_wire_statepb_fleet_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *JobRecord) GetStatus() *api.JobStatus {
@@ -2489,7 +2606,7 @@ type CountChangeRecord struct {
 
 func (x *CountChangeRecord) Reset() {
 	*x = CountChangeRecord{}
-	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[19]
+	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2501,7 +2618,7 @@ func (x *CountChangeRecord) String() string {
 func (*CountChangeRecord) ProtoMessage() {}
 
 func (x *CountChangeRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[19]
+	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2514,7 +2631,7 @@ func (x *CountChangeRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CountChangeRecord.ProtoReflect.Descriptor instead.
 func (*CountChangeRecord) Descriptor() ([]byte, []int) {
-	return file_internal_wire_statepb_fleet_proto_rawDescGZIP(), []int{19}
+	return file_internal_wire_statepb_fleet_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *CountChangeRecord) GetPreviousReplicas() uint32 {
@@ -2544,7 +2661,7 @@ type RegionLossList struct {
 
 func (x *RegionLossList) Reset() {
 	*x = RegionLossList{}
-	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[20]
+	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2556,7 +2673,7 @@ func (x *RegionLossList) String() string {
 func (*RegionLossList) ProtoMessage() {}
 
 func (x *RegionLossList) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[20]
+	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2569,7 +2686,7 @@ func (x *RegionLossList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegionLossList.ProtoReflect.Descriptor instead.
 func (*RegionLossList) Descriptor() ([]byte, []int) {
-	return file_internal_wire_statepb_fleet_proto_rawDescGZIP(), []int{20}
+	return file_internal_wire_statepb_fleet_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *RegionLossList) GetEntries() []*RegionLoss {
@@ -2601,7 +2718,7 @@ type RegionLoss struct {
 
 func (x *RegionLoss) Reset() {
 	*x = RegionLoss{}
-	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[21]
+	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2613,7 +2730,7 @@ func (x *RegionLoss) String() string {
 func (*RegionLoss) ProtoMessage() {}
 
 func (x *RegionLoss) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[21]
+	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2626,7 +2743,7 @@ func (x *RegionLoss) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegionLoss.ProtoReflect.Descriptor instead.
 func (*RegionLoss) Descriptor() ([]byte, []int) {
-	return file_internal_wire_statepb_fleet_proto_rawDescGZIP(), []int{21}
+	return file_internal_wire_statepb_fleet_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *RegionLoss) GetRegion() string {
@@ -2668,7 +2785,7 @@ type ResizeRecord struct {
 
 func (x *ResizeRecord) Reset() {
 	*x = ResizeRecord{}
-	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[22]
+	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2680,7 +2797,7 @@ func (x *ResizeRecord) String() string {
 func (*ResizeRecord) ProtoMessage() {}
 
 func (x *ResizeRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[22]
+	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2693,7 +2810,7 @@ func (x *ResizeRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResizeRecord.ProtoReflect.Descriptor instead.
 func (*ResizeRecord) Descriptor() ([]byte, []int) {
-	return file_internal_wire_statepb_fleet_proto_rawDescGZIP(), []int{22}
+	return file_internal_wire_statepb_fleet_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ResizeRecord) GetTarget() uint32 {
@@ -2740,7 +2857,7 @@ type RolloutRecord struct {
 
 func (x *RolloutRecord) Reset() {
 	*x = RolloutRecord{}
-	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[23]
+	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2752,7 +2869,7 @@ func (x *RolloutRecord) String() string {
 func (*RolloutRecord) ProtoMessage() {}
 
 func (x *RolloutRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[23]
+	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2765,7 +2882,7 @@ func (x *RolloutRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RolloutRecord.ProtoReflect.Descriptor instead.
 func (*RolloutRecord) Descriptor() ([]byte, []int) {
-	return file_internal_wire_statepb_fleet_proto_rawDescGZIP(), []int{23}
+	return file_internal_wire_statepb_fleet_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *RolloutRecord) GetNumber() uint32 {
@@ -2901,7 +3018,7 @@ type ScanRecord struct {
 
 func (x *ScanRecord) Reset() {
 	*x = ScanRecord{}
-	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[24]
+	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2913,7 +3030,7 @@ func (x *ScanRecord) String() string {
 func (*ScanRecord) ProtoMessage() {}
 
 func (x *ScanRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[24]
+	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2926,7 +3043,7 @@ func (x *ScanRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanRecord.ProtoReflect.Descriptor instead.
 func (*ScanRecord) Descriptor() ([]byte, []int) {
-	return file_internal_wire_statepb_fleet_proto_rawDescGZIP(), []int{24}
+	return file_internal_wire_statepb_fleet_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ScanRecord) GetCause() *api.Cause {
@@ -2984,7 +3101,7 @@ type ServiceHistoryRecord struct {
 
 func (x *ServiceHistoryRecord) Reset() {
 	*x = ServiceHistoryRecord{}
-	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[25]
+	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2996,7 +3113,7 @@ func (x *ServiceHistoryRecord) String() string {
 func (*ServiceHistoryRecord) ProtoMessage() {}
 
 func (x *ServiceHistoryRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[25]
+	mi := &file_internal_wire_statepb_fleet_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3009,7 +3126,7 @@ func (x *ServiceHistoryRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceHistoryRecord.ProtoReflect.Descriptor instead.
 func (*ServiceHistoryRecord) Descriptor() ([]byte, []int) {
-	return file_internal_wire_statepb_fleet_proto_rawDescGZIP(), []int{25}
+	return file_internal_wire_statepb_fleet_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ServiceHistoryRecord) GetRevisions() []*api.Revision {
@@ -3094,14 +3211,21 @@ const file_internal_wire_statepb_fleet_proto_rawDesc = "" +
 	"preemption\x125\n" +
 	"\x05pause\x18\xe0\x03 \x01(\v2\x1e.quorate.v1.OrchestrationPauseR\x05pause\x12%\n" +
 	"\x0erestored_at_ms\x18\xd2\x01 \x01(\x03R\frestoredAtMsB\x14\n" +
-	"\x12_route_scan_cursor\"\xe6\x01\n" +
+	"\x12_route_scan_cursor\"\x9e\x02\n" +
 	"\x10PreemptionRecord\x12%\n" +
 	"\x0eservice_cursor\x18\x01 \x01(\x04R\rserviceCursor\x12\x12\n" +
 	"\x04pass\x18\x02 \x01(\rR\x04pass\x12\x16\n" +
 	"\x06cursor\x18\x03 \x01(\x04R\x06cursor\x12&\n" +
 	"\x0fresume_clock_ms\x18\x04 \x01(\x03R\rresumeClockMs\x12\"\n" +
 	"\rrate_clock_ms\x18\x05 \x01(\x03R\vrateClockMs\x123\n" +
-	"\x06claims\x18\x06 \x03(\v2\x1b.quorate.v1.PreemptionClaimR\x06claims\"\xb6\x02\n" +
+	"\x06claims\x18\x06 \x03(\v2\x1b.quorate.v1.PreemptionClaimR\x06claims\x126\n" +
+	"\n" +
+	"high_sweep\x18\a \x01(\v2\x17.quorate.v1.SweepRecordR\thighSweep\"\x86\x01\n" +
+	"\vSweepRecord\x12%\n" +
+	"\x0eservice_cursor\x18\x01 \x01(\x04R\rserviceCursor\x12\x12\n" +
+	"\x04pass\x18\x02 \x01(\rR\x04pass\x12\x16\n" +
+	"\x06cursor\x18\x03 \x01(\x04R\x06cursor\x12$\n" +
+	"\x0estart_clock_ms\x18\x04 \x01(\x03R\fstartClockMs\"\x9e\x03\n" +
 	"\x0fPreemptionClaim\x12\x1d\n" +
 	"\n" +
 	"service_id\x18\x01 \x01(\x04R\tserviceId\x12\x12\n" +
@@ -3112,7 +3236,10 @@ const file_internal_wire_statepb_fleet_proto_rawDesc = "" +
 	"\x06demand\x18\x05 \x01(\v2\x1a.quorate.v1.ResourceAmountR\x06demand\x126\n" +
 	"\breserved\x18\x06 \x01(\v2\x1a.quorate.v1.ResourceAmountR\breserved\x12&\n" +
 	"\x0fexpiry_clock_ms\x18\a \x01(\x03R\rexpiryClockMs\x12\x1a\n" +
-	"\brevision\x18\b \x01(\x04R\brevision\"b\n" +
+	"\brevision\x18\b \x01(\x04R\brevision\x12?\n" +
+	"\rvictim_shares\x18\t \x03(\v2\x1a.quorate.v1.ResourceAmountR\fvictimShares\x12%\n" +
+	"\x0epredecessor_id\x18\n" +
+	" \x01(\x04R\rpredecessorId\"b\n" +
 	"\x0eResourceAmount\x12\x1d\n" +
 	"\n" +
 	"cpu_millis\x18\x01 \x01(\rR\tcpuMillis\x12\x1d\n" +
@@ -3196,7 +3323,7 @@ const file_internal_wire_statepb_fleet_proto_rawDesc = "" +
 	"\x12runs_to_completion\x18x \x01(\bR\x10runsToCompletion\x12\x1a\n" +
 	"\bgpu_mask\x18\x8c\x01 \x01(\x04R\agpuMask\x12\x19\n" +
 	"\astandby\x18\xe6\x01 \x01(\rR\astandby\x12'\n" +
-	"\x0fhas_unready_run\x18\xab\x01 \x01(\bR\rhasUnreadyRun\"\xb0\x04\n" +
+	"\x0fhas_unready_run\x18\xab\x01 \x01(\bR\rhasUnreadyRun\"\x92\x05\n" +
 	"\n" +
 	"SlotRecord\x12\x1d\n" +
 	"\n" +
@@ -3218,7 +3345,9 @@ const file_internal_wire_statepb_fleet_proto_rawDesc = "" +
 	"lastWorker\x12&\n" +
 	"\x0fawaited_task_id\x182 \x01(\x04R\rawaitedTaskId\x12%\n" +
 	"\x0eawaited_worker\x183 \x01(\rR\rawaitedWorker\x12?\n" +
-	"\vreservation\x18F \x01(\v2\x1d.quorate.v1.ReservationRecordR\vreservation\"\xc5\x01\n" +
+	"\vreservation\x18F \x01(\v2\x1d.quorate.v1.ReservationRecordR\vreservation\x127\n" +
+	"\x17has_evicted_predecessor\x18\xdc\x01 \x01(\bR\x15hasEvictedPredecessor\x12'\n" +
+	"\x0fhas_second_task\x18\xdd\x01 \x01(\bR\rhasSecondTask\"\xc5\x01\n" +
 	"\x11ReservationRecord\x12!\n" +
 	"\fworker_index\x18\x01 \x01(\rR\vworkerIndex\x12\x1d\n" +
 	"\n" +
@@ -3389,102 +3518,105 @@ func file_internal_wire_statepb_fleet_proto_rawDescGZIP() []byte {
 	return file_internal_wire_statepb_fleet_proto_rawDescData
 }
 
-var file_internal_wire_statepb_fleet_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
+var file_internal_wire_statepb_fleet_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_internal_wire_statepb_fleet_proto_goTypes = []any{
 	(*FleetRecord)(nil),            // 0: quorate.v1.FleetRecord
 	(*PreemptionRecord)(nil),       // 1: quorate.v1.PreemptionRecord
-	(*PreemptionClaim)(nil),        // 2: quorate.v1.PreemptionClaim
-	(*ResourceAmount)(nil),         // 3: quorate.v1.ResourceAmount
-	(*PeerScanRecord)(nil),         // 4: quorate.v1.PeerScanRecord
-	(*WorkerRecord)(nil),           // 5: quorate.v1.WorkerRecord
-	(*ExclusionList)(nil),          // 6: quorate.v1.ExclusionList
-	(*Exclusion)(nil),              // 7: quorate.v1.Exclusion
-	(*TemplateRecord)(nil),         // 8: quorate.v1.TemplateRecord
-	(*TaskRecord)(nil),             // 9: quorate.v1.TaskRecord
-	(*SlotRecord)(nil),             // 10: quorate.v1.SlotRecord
-	(*ReservationRecord)(nil),      // 11: quorate.v1.ReservationRecord
-	(*VolumeClaimRecord)(nil),      // 12: quorate.v1.VolumeClaimRecord
-	(*VolumeLocationRecord)(nil),   // 13: quorate.v1.VolumeLocationRecord
-	(*RestartRecord)(nil),          // 14: quorate.v1.RestartRecord
-	(*ServiceRecord)(nil),          // 15: quorate.v1.ServiceRecord
-	(*QuotaRecord)(nil),            // 16: quorate.v1.QuotaRecord
-	(*TaskIDList)(nil),             // 17: quorate.v1.TaskIDList
-	(*JobRecord)(nil),              // 18: quorate.v1.JobRecord
-	(*CountChangeRecord)(nil),      // 19: quorate.v1.CountChangeRecord
-	(*RegionLossList)(nil),         // 20: quorate.v1.RegionLossList
-	(*RegionLoss)(nil),             // 21: quorate.v1.RegionLoss
-	(*ResizeRecord)(nil),           // 22: quorate.v1.ResizeRecord
-	(*RolloutRecord)(nil),          // 23: quorate.v1.RolloutRecord
-	(*ScanRecord)(nil),             // 24: quorate.v1.ScanRecord
-	(*ServiceHistoryRecord)(nil),   // 25: quorate.v1.ServiceHistoryRecord
-	(*api.NetworkSettings)(nil),    // 26: quorate.v1.NetworkSettings
-	(*VolumeFleetRecord)(nil),      // 27: quorate.v1.VolumeFleetRecord
-	(*api.OrchestrationPause)(nil), // 28: quorate.v1.OrchestrationPause
-	(*api.WorkerSpec)(nil),         // 29: quorate.v1.WorkerSpec
-	(api.Availability)(0),          // 30: quorate.v1.Availability
-	(*api.Cause)(nil),              // 31: quorate.v1.Cause
-	(*api.WorkerTunnel)(nil),       // 32: quorate.v1.WorkerTunnel
-	(*api.WorkerProblem)(nil),      // 33: quorate.v1.WorkerProblem
-	(*api.VolumeStoreStatus)(nil),  // 34: quorate.v1.VolumeStoreStatus
-	(*InventoryUsage)(nil),         // 35: quorate.v1.InventoryUsage
-	(*api.RestartPolicy)(nil),      // 36: quorate.v1.RestartPolicy
-	(*TaskMountRecord)(nil),        // 37: quorate.v1.TaskMountRecord
-	(*api.JobStatus)(nil),          // 38: quorate.v1.JobStatus
-	(api.RolloutState)(0),          // 39: quorate.v1.RolloutState
-	(*api.Revision)(nil),           // 40: quorate.v1.Revision
-	(*api.TaskInfo)(nil),           // 41: quorate.v1.TaskInfo
+	(*SweepRecord)(nil),            // 2: quorate.v1.SweepRecord
+	(*PreemptionClaim)(nil),        // 3: quorate.v1.PreemptionClaim
+	(*ResourceAmount)(nil),         // 4: quorate.v1.ResourceAmount
+	(*PeerScanRecord)(nil),         // 5: quorate.v1.PeerScanRecord
+	(*WorkerRecord)(nil),           // 6: quorate.v1.WorkerRecord
+	(*ExclusionList)(nil),          // 7: quorate.v1.ExclusionList
+	(*Exclusion)(nil),              // 8: quorate.v1.Exclusion
+	(*TemplateRecord)(nil),         // 9: quorate.v1.TemplateRecord
+	(*TaskRecord)(nil),             // 10: quorate.v1.TaskRecord
+	(*SlotRecord)(nil),             // 11: quorate.v1.SlotRecord
+	(*ReservationRecord)(nil),      // 12: quorate.v1.ReservationRecord
+	(*VolumeClaimRecord)(nil),      // 13: quorate.v1.VolumeClaimRecord
+	(*VolumeLocationRecord)(nil),   // 14: quorate.v1.VolumeLocationRecord
+	(*RestartRecord)(nil),          // 15: quorate.v1.RestartRecord
+	(*ServiceRecord)(nil),          // 16: quorate.v1.ServiceRecord
+	(*QuotaRecord)(nil),            // 17: quorate.v1.QuotaRecord
+	(*TaskIDList)(nil),             // 18: quorate.v1.TaskIDList
+	(*JobRecord)(nil),              // 19: quorate.v1.JobRecord
+	(*CountChangeRecord)(nil),      // 20: quorate.v1.CountChangeRecord
+	(*RegionLossList)(nil),         // 21: quorate.v1.RegionLossList
+	(*RegionLoss)(nil),             // 22: quorate.v1.RegionLoss
+	(*ResizeRecord)(nil),           // 23: quorate.v1.ResizeRecord
+	(*RolloutRecord)(nil),          // 24: quorate.v1.RolloutRecord
+	(*ScanRecord)(nil),             // 25: quorate.v1.ScanRecord
+	(*ServiceHistoryRecord)(nil),   // 26: quorate.v1.ServiceHistoryRecord
+	(*api.NetworkSettings)(nil),    // 27: quorate.v1.NetworkSettings
+	(*VolumeFleetRecord)(nil),      // 28: quorate.v1.VolumeFleetRecord
+	(*api.OrchestrationPause)(nil), // 29: quorate.v1.OrchestrationPause
+	(*api.WorkerSpec)(nil),         // 30: quorate.v1.WorkerSpec
+	(api.Availability)(0),          // 31: quorate.v1.Availability
+	(*api.Cause)(nil),              // 32: quorate.v1.Cause
+	(*api.WorkerTunnel)(nil),       // 33: quorate.v1.WorkerTunnel
+	(*api.WorkerProblem)(nil),      // 34: quorate.v1.WorkerProblem
+	(*api.VolumeStoreStatus)(nil),  // 35: quorate.v1.VolumeStoreStatus
+	(*InventoryUsage)(nil),         // 36: quorate.v1.InventoryUsage
+	(*api.RestartPolicy)(nil),      // 37: quorate.v1.RestartPolicy
+	(*TaskMountRecord)(nil),        // 38: quorate.v1.TaskMountRecord
+	(*api.JobStatus)(nil),          // 39: quorate.v1.JobStatus
+	(api.RolloutState)(0),          // 40: quorate.v1.RolloutState
+	(*api.Revision)(nil),           // 41: quorate.v1.Revision
+	(*api.TaskInfo)(nil),           // 42: quorate.v1.TaskInfo
 }
 var file_internal_wire_statepb_fleet_proto_depIdxs = []int32{
-	4,  // 0: quorate.v1.FleetRecord.peer_scan:type_name -> quorate.v1.PeerScanRecord
-	26, // 1: quorate.v1.FleetRecord.network:type_name -> quorate.v1.NetworkSettings
-	27, // 2: quorate.v1.FleetRecord.volumes:type_name -> quorate.v1.VolumeFleetRecord
+	5,  // 0: quorate.v1.FleetRecord.peer_scan:type_name -> quorate.v1.PeerScanRecord
+	27, // 1: quorate.v1.FleetRecord.network:type_name -> quorate.v1.NetworkSettings
+	28, // 2: quorate.v1.FleetRecord.volumes:type_name -> quorate.v1.VolumeFleetRecord
 	1,  // 3: quorate.v1.FleetRecord.preemption:type_name -> quorate.v1.PreemptionRecord
-	28, // 4: quorate.v1.FleetRecord.pause:type_name -> quorate.v1.OrchestrationPause
-	2,  // 5: quorate.v1.PreemptionRecord.claims:type_name -> quorate.v1.PreemptionClaim
-	3,  // 6: quorate.v1.PreemptionClaim.demand:type_name -> quorate.v1.ResourceAmount
-	3,  // 7: quorate.v1.PreemptionClaim.reserved:type_name -> quorate.v1.ResourceAmount
-	29, // 8: quorate.v1.WorkerRecord.spec:type_name -> quorate.v1.WorkerSpec
-	30, // 9: quorate.v1.WorkerRecord.availability:type_name -> quorate.v1.Availability
-	31, // 10: quorate.v1.WorkerRecord.review_cause:type_name -> quorate.v1.Cause
-	31, // 11: quorate.v1.WorkerRecord.drain_cause:type_name -> quorate.v1.Cause
-	32, // 12: quorate.v1.WorkerRecord.tunnel:type_name -> quorate.v1.WorkerTunnel
-	33, // 13: quorate.v1.WorkerRecord.problem:type_name -> quorate.v1.WorkerProblem
-	6,  // 14: quorate.v1.WorkerRecord.exclusions:type_name -> quorate.v1.ExclusionList
-	34, // 15: quorate.v1.WorkerRecord.volume_store:type_name -> quorate.v1.VolumeStoreStatus
-	35, // 16: quorate.v1.WorkerRecord.inventory_usage:type_name -> quorate.v1.InventoryUsage
-	17, // 17: quorate.v1.WorkerRecord.unready_tasks:type_name -> quorate.v1.TaskIDList
-	7,  // 18: quorate.v1.ExclusionList.entries:type_name -> quorate.v1.Exclusion
-	31, // 19: quorate.v1.Exclusion.cause:type_name -> quorate.v1.Cause
-	8,  // 20: quorate.v1.TaskRecord.template:type_name -> quorate.v1.TemplateRecord
-	31, // 21: quorate.v1.TaskRecord.cause:type_name -> quorate.v1.Cause
-	36, // 22: quorate.v1.TaskRecord.offline_restart:type_name -> quorate.v1.RestartPolicy
-	37, // 23: quorate.v1.TaskRecord.mounts:type_name -> quorate.v1.TaskMountRecord
-	31, // 24: quorate.v1.SlotRecord.cause:type_name -> quorate.v1.Cause
-	14, // 25: quorate.v1.SlotRecord.restart:type_name -> quorate.v1.RestartRecord
-	11, // 26: quorate.v1.SlotRecord.reservation:type_name -> quorate.v1.ReservationRecord
-	22, // 27: quorate.v1.ServiceRecord.resizes:type_name -> quorate.v1.ResizeRecord
-	23, // 28: quorate.v1.ServiceRecord.rollout:type_name -> quorate.v1.RolloutRecord
-	24, // 29: quorate.v1.ServiceRecord.scan:type_name -> quorate.v1.ScanRecord
-	20, // 30: quorate.v1.ServiceRecord.region_losses:type_name -> quorate.v1.RegionLossList
-	19, // 31: quorate.v1.ServiceRecord.count_change:type_name -> quorate.v1.CountChangeRecord
-	18, // 32: quorate.v1.ServiceRecord.job:type_name -> quorate.v1.JobRecord
-	16, // 33: quorate.v1.ServiceRecord.quota:type_name -> quorate.v1.QuotaRecord
-	38, // 34: quorate.v1.JobRecord.status:type_name -> quorate.v1.JobStatus
-	31, // 35: quorate.v1.JobRecord.cause:type_name -> quorate.v1.Cause
-	21, // 36: quorate.v1.RegionLossList.entries:type_name -> quorate.v1.RegionLoss
-	31, // 37: quorate.v1.ResizeRecord.cause:type_name -> quorate.v1.Cause
-	39, // 38: quorate.v1.RolloutRecord.state:type_name -> quorate.v1.RolloutState
-	31, // 39: quorate.v1.RolloutRecord.cause:type_name -> quorate.v1.Cause
-	31, // 40: quorate.v1.ScanRecord.cause:type_name -> quorate.v1.Cause
-	40, // 41: quorate.v1.ServiceHistoryRecord.revisions:type_name -> quorate.v1.Revision
-	40, // 42: quorate.v1.ServiceHistoryRecord.fallback:type_name -> quorate.v1.Revision
-	41, // 43: quorate.v1.ServiceHistoryRecord.exits:type_name -> quorate.v1.TaskInfo
-	40, // 44: quorate.v1.ServiceHistoryRecord.retained:type_name -> quorate.v1.Revision
-	45, // [45:45] is the sub-list for method output_type
-	45, // [45:45] is the sub-list for method input_type
-	45, // [45:45] is the sub-list for extension type_name
-	45, // [45:45] is the sub-list for extension extendee
-	0,  // [0:45] is the sub-list for field type_name
+	29, // 4: quorate.v1.FleetRecord.pause:type_name -> quorate.v1.OrchestrationPause
+	3,  // 5: quorate.v1.PreemptionRecord.claims:type_name -> quorate.v1.PreemptionClaim
+	2,  // 6: quorate.v1.PreemptionRecord.high_sweep:type_name -> quorate.v1.SweepRecord
+	4,  // 7: quorate.v1.PreemptionClaim.demand:type_name -> quorate.v1.ResourceAmount
+	4,  // 8: quorate.v1.PreemptionClaim.reserved:type_name -> quorate.v1.ResourceAmount
+	4,  // 9: quorate.v1.PreemptionClaim.victim_shares:type_name -> quorate.v1.ResourceAmount
+	30, // 10: quorate.v1.WorkerRecord.spec:type_name -> quorate.v1.WorkerSpec
+	31, // 11: quorate.v1.WorkerRecord.availability:type_name -> quorate.v1.Availability
+	32, // 12: quorate.v1.WorkerRecord.review_cause:type_name -> quorate.v1.Cause
+	32, // 13: quorate.v1.WorkerRecord.drain_cause:type_name -> quorate.v1.Cause
+	33, // 14: quorate.v1.WorkerRecord.tunnel:type_name -> quorate.v1.WorkerTunnel
+	34, // 15: quorate.v1.WorkerRecord.problem:type_name -> quorate.v1.WorkerProblem
+	7,  // 16: quorate.v1.WorkerRecord.exclusions:type_name -> quorate.v1.ExclusionList
+	35, // 17: quorate.v1.WorkerRecord.volume_store:type_name -> quorate.v1.VolumeStoreStatus
+	36, // 18: quorate.v1.WorkerRecord.inventory_usage:type_name -> quorate.v1.InventoryUsage
+	18, // 19: quorate.v1.WorkerRecord.unready_tasks:type_name -> quorate.v1.TaskIDList
+	8,  // 20: quorate.v1.ExclusionList.entries:type_name -> quorate.v1.Exclusion
+	32, // 21: quorate.v1.Exclusion.cause:type_name -> quorate.v1.Cause
+	9,  // 22: quorate.v1.TaskRecord.template:type_name -> quorate.v1.TemplateRecord
+	32, // 23: quorate.v1.TaskRecord.cause:type_name -> quorate.v1.Cause
+	37, // 24: quorate.v1.TaskRecord.offline_restart:type_name -> quorate.v1.RestartPolicy
+	38, // 25: quorate.v1.TaskRecord.mounts:type_name -> quorate.v1.TaskMountRecord
+	32, // 26: quorate.v1.SlotRecord.cause:type_name -> quorate.v1.Cause
+	15, // 27: quorate.v1.SlotRecord.restart:type_name -> quorate.v1.RestartRecord
+	12, // 28: quorate.v1.SlotRecord.reservation:type_name -> quorate.v1.ReservationRecord
+	23, // 29: quorate.v1.ServiceRecord.resizes:type_name -> quorate.v1.ResizeRecord
+	24, // 30: quorate.v1.ServiceRecord.rollout:type_name -> quorate.v1.RolloutRecord
+	25, // 31: quorate.v1.ServiceRecord.scan:type_name -> quorate.v1.ScanRecord
+	21, // 32: quorate.v1.ServiceRecord.region_losses:type_name -> quorate.v1.RegionLossList
+	20, // 33: quorate.v1.ServiceRecord.count_change:type_name -> quorate.v1.CountChangeRecord
+	19, // 34: quorate.v1.ServiceRecord.job:type_name -> quorate.v1.JobRecord
+	17, // 35: quorate.v1.ServiceRecord.quota:type_name -> quorate.v1.QuotaRecord
+	39, // 36: quorate.v1.JobRecord.status:type_name -> quorate.v1.JobStatus
+	32, // 37: quorate.v1.JobRecord.cause:type_name -> quorate.v1.Cause
+	22, // 38: quorate.v1.RegionLossList.entries:type_name -> quorate.v1.RegionLoss
+	32, // 39: quorate.v1.ResizeRecord.cause:type_name -> quorate.v1.Cause
+	40, // 40: quorate.v1.RolloutRecord.state:type_name -> quorate.v1.RolloutState
+	32, // 41: quorate.v1.RolloutRecord.cause:type_name -> quorate.v1.Cause
+	32, // 42: quorate.v1.ScanRecord.cause:type_name -> quorate.v1.Cause
+	41, // 43: quorate.v1.ServiceHistoryRecord.revisions:type_name -> quorate.v1.Revision
+	41, // 44: quorate.v1.ServiceHistoryRecord.fallback:type_name -> quorate.v1.Revision
+	42, // 45: quorate.v1.ServiceHistoryRecord.exits:type_name -> quorate.v1.TaskInfo
+	41, // 46: quorate.v1.ServiceHistoryRecord.retained:type_name -> quorate.v1.Revision
+	47, // [47:47] is the sub-list for method output_type
+	47, // [47:47] is the sub-list for method input_type
+	47, // [47:47] is the sub-list for extension type_name
+	47, // [47:47] is the sub-list for extension extendee
+	0,  // [0:47] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_statepb_fleet_proto_init() }
@@ -3494,14 +3626,14 @@ func file_internal_wire_statepb_fleet_proto_init() {
 	}
 	file_internal_wire_statepb_volume_proto_init()
 	file_internal_wire_statepb_fleet_proto_msgTypes[0].OneofWrappers = []any{}
-	file_internal_wire_statepb_fleet_proto_msgTypes[15].OneofWrappers = []any{}
+	file_internal_wire_statepb_fleet_proto_msgTypes[16].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_statepb_fleet_proto_rawDesc), len(file_internal_wire_statepb_fleet_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   26,
+			NumMessages:   27,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -79,6 +79,7 @@ func (m *PreemptionRecord) CloneVT() *PreemptionRecord {
 	r.Cursor = m.Cursor
 	r.ResumeClockMs = m.ResumeClockMs
 	r.RateClockMs = m.RateClockMs
+	r.HighSweep = m.HighSweep.CloneVT()
 	if rhs := m.Claims; rhs != nil {
 		tmpContainer := make([]*PreemptionClaim, len(rhs))
 		for k, v := range rhs {
@@ -97,6 +98,26 @@ func (m *PreemptionRecord) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
+func (m *SweepRecord) CloneVT() *SweepRecord {
+	if m == nil {
+		return (*SweepRecord)(nil)
+	}
+	r := new(SweepRecord)
+	r.ServiceCursor = m.ServiceCursor
+	r.Pass = m.Pass
+	r.Cursor = m.Cursor
+	r.StartClockMs = m.StartClockMs
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *SweepRecord) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
 func (m *PreemptionClaim) CloneVT() *PreemptionClaim {
 	if m == nil {
 		return (*PreemptionClaim)(nil)
@@ -109,10 +130,18 @@ func (m *PreemptionClaim) CloneVT() *PreemptionClaim {
 	r.Reserved = m.Reserved.CloneVT()
 	r.ExpiryClockMs = m.ExpiryClockMs
 	r.Revision = m.Revision
+	r.PredecessorId = m.PredecessorId
 	if rhs := m.VictimIds; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
 		r.VictimIds = tmpContainer
+	}
+	if rhs := m.VictimShares; rhs != nil {
+		tmpContainer := make([]*ResourceAmount, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.VictimShares = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -343,6 +372,8 @@ func (m *SlotRecord) CloneVT() *SlotRecord {
 	r.AwaitedTaskId = m.AwaitedTaskId
 	r.AwaitedWorker = m.AwaitedWorker
 	r.Reservation = m.Reservation.CloneVT()
+	r.HasEvictedPredecessor = m.HasEvictedPredecessor
+	r.HasSecondTask = m.HasSecondTask
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -945,11 +976,42 @@ func (this *PreemptionRecord) EqualVT(that *PreemptionRecord) bool {
 			}
 		}
 	}
+	if !this.HighSweep.EqualVT(that.HighSweep) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
 func (this *PreemptionRecord) EqualMessageVT(thatMsg proto.Message) bool {
 	that, ok := thatMsg.(*PreemptionRecord)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *SweepRecord) EqualVT(that *SweepRecord) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.ServiceCursor != that.ServiceCursor {
+		return false
+	}
+	if this.Pass != that.Pass {
+		return false
+	}
+	if this.Cursor != that.Cursor {
+		return false
+	}
+	if this.StartClockMs != that.StartClockMs {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *SweepRecord) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*SweepRecord)
 	if !ok {
 		return false
 	}
@@ -989,6 +1051,26 @@ func (this *PreemptionClaim) EqualVT(that *PreemptionClaim) bool {
 		return false
 	}
 	if this.Revision != that.Revision {
+		return false
+	}
+	if len(this.VictimShares) != len(that.VictimShares) {
+		return false
+	}
+	for i, vx := range this.VictimShares {
+		vy := that.VictimShares[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &ResourceAmount{}
+			}
+			if q == nil {
+				q = &ResourceAmount{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
+	if this.PredecessorId != that.PredecessorId {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1388,6 +1470,12 @@ func (this *SlotRecord) EqualVT(that *SlotRecord) bool {
 		return false
 	}
 	if !this.Reservation.EqualVT(that.Reservation) {
+		return false
+	}
+	if this.HasEvictedPredecessor != that.HasEvictedPredecessor {
+		return false
+	}
+	if this.HasSecondTask != that.HasSecondTask {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2383,6 +2471,16 @@ func (m *PreemptionRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HighSweep != nil {
+		size, err := m.HighSweep.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x3a
+	}
 	if len(m.Claims) > 0 {
 		for iNdEx := len(m.Claims) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Claims[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -2402,6 +2500,59 @@ func (m *PreemptionRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	if m.ResumeClockMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ResumeClockMs))
+		i--
+		dAtA[i] = 0x20
+	}
+	if m.Cursor != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Cursor))
+		i--
+		dAtA[i] = 0x18
+	}
+	if m.Pass != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Pass))
+		i--
+		dAtA[i] = 0x10
+	}
+	if m.ServiceCursor != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ServiceCursor))
+		i--
+		dAtA[i] = 0x8
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *SweepRecord) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *SweepRecord) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *SweepRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.StartClockMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StartClockMs))
 		i--
 		dAtA[i] = 0x20
 	}
@@ -2452,6 +2603,23 @@ func (m *PreemptionClaim) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.PredecessorId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PredecessorId))
+		i--
+		dAtA[i] = 0x50
+	}
+	if len(m.VictimShares) > 0 {
+		for iNdEx := len(m.VictimShares) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.VictimShares[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x4a
+		}
 	}
 	if m.Revision != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Revision))
@@ -3333,6 +3501,30 @@ func (m *SlotRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.HasSecondTask {
+		i--
+		if m.HasSecondTask {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xd
+		i--
+		dAtA[i] = 0xe8
+	}
+	if m.HasEvictedPredecessor {
+		i--
+		if m.HasEvictedPredecessor {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xd
+		i--
+		dAtA[i] = 0xe0
 	}
 	if m.Reservation != nil {
 		size, err := m.Reservation.MarshalToSizedBufferVT(dAtA[:i])
@@ -5027,6 +5219,32 @@ func (m *PreemptionRecord) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.HighSweep != nil {
+		l = m.HighSweep.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *SweepRecord) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.ServiceCursor != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ServiceCursor))
+	}
+	if m.Pass != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Pass))
+	}
+	if m.Cursor != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Cursor))
+	}
+	if m.StartClockMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.StartClockMs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5066,6 +5284,15 @@ func (m *PreemptionClaim) SizeVT() (n int) {
 	}
 	if m.Revision != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Revision))
+	}
+	if len(m.VictimShares) > 0 {
+		for _, e := range m.VictimShares {
+			l = e.SizeVT()
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if m.PredecessorId != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.PredecessorId))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5416,6 +5643,12 @@ func (m *SlotRecord) SizeVT() (n int) {
 	if m.Reservation != nil {
 		l = m.Reservation.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.HasEvictedPredecessor {
+		n += 3
+	}
+	if m.HasSecondTask {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6833,6 +7066,169 @@ func (m *PreemptionRecord) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 7:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HighSweep", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.HighSweep == nil {
+				m.HighSweep = &SweepRecord{}
+			}
+			if err := m.HighSweep.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		default:
+			iNdEx = preIndex
+			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *SweepRecord) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return protohelpers.ErrIntOverflow
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: SweepRecord: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: SweepRecord: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ServiceCursor", wireType)
+			}
+			m.ServiceCursor = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ServiceCursor |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Pass", wireType)
+			}
+			m.Pass = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Pass |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Cursor", wireType)
+			}
+			m.Cursor = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Cursor |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StartClockMs", wireType)
+			}
+			m.StartClockMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StartClockMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7123,6 +7519,59 @@ func (m *PreemptionClaim) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Revision |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 9:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field VictimShares", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.VictimShares = append(m.VictimShares, &ResourceAmount{})
+			if err := m.VictimShares[len(m.VictimShares)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PredecessorId", wireType)
+			}
+			m.PredecessorId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PredecessorId |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -9455,6 +9904,46 @@ func (m *SlotRecord) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 220:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasEvictedPredecessor", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasEvictedPredecessor = bool(v != 0)
+		case 221:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasSecondTask", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasSecondTask = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
