@@ -1,4 +1,4 @@
-# LOSS-113: an image without its `VOLUME` path was accepted after a rename or a removal (partly fixed)
+# LOSS-113: an image without its `VOLUME` path was accepted after a rename or a removal (inherent)
 
 **Found by** an independent tester of volumes (a model).
 
@@ -15,11 +15,20 @@ has no mount at its path. That covers a new version of an image that has dropped
 
 **Tests.** `TestSuccessorMustStateWhetherItGetsAGeneratedVolume`, `TestServiceWithoutMountsCannotSilentlyReplaceOneWithAGeneratedVolume` and `TestRenameAfterARemovalCannotSilentlyDropAGeneratedVolume`.
 
-**What no fix can reach.** A later service with another name, another repository and no mount at that path has nothing in common with the removed one. Its commands are byte for byte those of an unrelated service, which must
-be accepted, as the case "later, unrelated name" tests. The old volume remains. A removal below level 6 has stored no repository.
+**Third fix, one rule for all later commands.** After `service rm db`, `service create --name orders` with the same image got a new generated volume, and an independent tester of volumes (a model) found 0 of 54 records there.
+So did a service whose stack and name changed together. The checks were a list of cases, and are now one rule. A generated volume has four attributes: its service's name, stack and repository, and its path. A new service that
+shares any two with an unused one is rejected until it says what it mounts at that path. The services without a stack count as one stack, within the key's prefix.
 
-**What remains.** After `service rm db`, `service create --name orders` with the same image gets a new generated volume, and exits with 0. An independent tester of volumes (a model) found 0 of 54 records there. The old volume remains.
-`checkRepository` accepts any mount at the path, and the rule for volumes of one path needs a stack. `TestRenameWithoutAStackCannotSilentlyStartOnAnEmptyGeneratedVolume` is expected to fail.
+**Its tests.** `TestRenameWithoutAStackCannotSilentlyStartOnAnEmptyGeneratedVolume`, and `TestSuccessorWithTwoAttributesOfARemovedServiceMustStateItsVolume`, which changes each subset of the four.
 
-The stored repository would allow a rejection, which was not built. The same two commands remove one database and create an unrelated one, and the services without a stack belong to no one application.
-One unused volume would then block every later service of that image in the key's prefix, until it states its volume or someone deletes the data.
+**Its cost.** While a removed service's generated volume exists, the first deploy of an unrelated service with that repository must state its own volume, which the error names, or mount a named one. So must a service without a stack that
+has the same `VOLUME` path as a removed one without a stack. Later deploys of a service are not concerned. A removal below level 6 has stored no repository, so only its name and its stack relate it.
+
+**What is inherent.** A service that a later command than the removal creates with at most one of the four attributes starts without the old data, which remains.
+
+1. The managers decide from the state and the command alone.
+2. With no attribute in common, the command is byte for byte the first deploy of an unrelated service. A rule that rejects it rejects every new service while any generated volume is unused. So some renames are accepted by every usable rule.
+3. With one attribute, the command is that of any new service of the stack, any other `web`, any other use of the image with other mounts, or any other program with `/data`. The case "later, unrelated name" requires the first to be accepted.
+   For the other three the threshold is a choice, not a proof: a rejection is possible, and would let one unused volume block unrelated services of all stacks.
+
+An operator who changes the name and the image together keeps the data by doing so in the command that removes the service, which is always checked, or by stating the volume.

@@ -1,4 +1,4 @@
-# LOSS-131: a service that changed its stack, or exchanged its name, got other generated volumes (partly fixed)
+# LOSS-131: a service that changed its stack, or exchanged its name, got other generated volumes (inherent)
 
 **Found by** the authors of feature level 5 (models), who stated it as a limit in the manual.
 
@@ -12,19 +12,33 @@
 
 A deploy that only passes the command or the environment from one service to another, as with `V=1` to `V=2` beside `V=2` to `V=3`, must state the receiver's own volume. The error offers that first.
 
-**Second fix, for removed services.** An independent tester of volumes (a model) exchanged two names after `stack rm`, which was accepted. A removal now stores a hash of the service's program, which is its repository, command and
-environment, in its generated volumes. A command that creates two such services again, each with exactly the other's program, is rejected until their mounts state `volume`. A removal below level 6 has stored no hash.
+**Second fix, for removed services.** An independent tester of volumes (a model) exchanged two names after `stack rm`, which was accepted. A removal stored a hash of the service's repository, command and
+environment, and a command that created two services again, each with exactly the other's hash, was rejected. The third fix replaced that.
 
 **A fix that was undone.** Commits 509696de and a0e651f9 compared all other settings of services with one program, and rejected a command in which one gained a setting that another lost. That rejected ordinary deploys
 ([CLIENT-102](client-102-ordinary-deploy-counts-as-exchange.md)), and commit 86c57d10 undid it.
 
-**Test.** `TestSuccessorMustStateWhetherItGetsAGeneratedVolume`.
+**Third fix.** An exchange was still accepted if the services differed only in settings such as a label, or if the command also added a variable to both. The same tester found the latter. The new rule ranks no settings.
+Service T *may continue* S if T takes the value of a setting that S gives up, and the two keep no setting in which they differ. A value that contains either name is no such difference, because a rename would change it too.
+A command is rejected if that relation has a cycle, or leads from a service that is created again to another removed one. It thus rejects only what nothing but the names shows to be an update in place.
 
-**What remains.** An exchange is accepted in these cases, and each role then runs on the other's data. No volume is deleted.
+The undone fix rejected every single step of that relation. A promotion of tags is a chain without a cycle, and two services that exchange a label but keep their tags keep a difference, so both are accepted.
+A removal stores the hashes of the settings in the generated volumes, unless it precedes level 6.
 
-- The services have one program, and differ only in other settings. `TestServicesWithEqualTasksCannotSilentlyExchangeGeneratedVolumes` is expected to fail.
-- The command also changes both programs, as with one more variable. The same tester found that. `TestCommonVariableCannotHideAnExchangeOfGeneratedVolumes` is expected to fail.
-- The exchange takes several deploys, or more than two removed services rotate their names. That follows from the rules, and was not run.
+**Its cost.** Two services that exchange all their differences on purpose must state one `volume`, once. A removal stores 8 bytes for each setting, up to 16 KiB. A changed service with a generated volume costs about 12 µs more, so one
+command can reach its limit of work if over a thousand with one path pass tags among themselves.
 
-The first two commands are byte for byte those that update two services in place, and no spec says which of its settings identify the data. Comparing single variables would repeat the guess that was undone. A complete fix
-needs an identity in the stack file that moves with the service, which a named volume is.
+**Tests.** `TestSuccessorMustStateWhetherItGetsAGeneratedVolume`, `TestServicesWithEqualTasksCannotSilentlyExchangeGeneratedVolumes`, `TestCommonVariableCannotHideAnExchangeOfGeneratedVolumes` and
+`TestExchangeOfNamesIsDetectedBesideOtherChanges`. `TestServicesThatKeepADifferenceMayExchangeOtherSettings` has the ordinary deploys.
+
+**What is inherent.** Let a and b have the specs A and B, and let a command give them X and Y.
+
+1. That command results both from updating A to X and B to Y, and from exchanging the names while updating B to X and A to Y. The state and the bytes are equal, so every rule treats both alike.
+2. A rule that accepts any deploy of two such services therefore accepts an exchange. That includes the unchanged file, which is an exchange with the updates B to A and A to B.
+3. So only a rule that rejects every deploy of such a pair is complete.
+
+The exchanges that remain are those whose other edits erase the evidence: they rewrite every setting that told the two apart, or give one such setting back to both names, or the two differ in nothing but their names and replica counts.
+An exchange in several commands that each update one running service is a sequence of ordinary updates. No volume is deleted, and stating `volume` returns each to its data.
+
+**The complete design, not built.** Refusing to generate a second volume for one path in a stack would force an identity into the file, which then moves with its service. It rejects the first deploy of every Swarm file with two
+services of one image, such as two of Redis, and does nothing for the pairs that exist.

@@ -27,33 +27,3 @@ func TestWorkerCannotHideACopyByReportingItsIDFirst(t *testing.T) {
 	isListed := lo.ContainsBy(copies, func(info *api.VolumeCopyInfo) bool { return info.Worker == "worker-1" })
 	knownissue.ExpectFailure(t, "SEC-73", lo.Validate(isListed, "the copies are %v, expected one on worker-1", copies))
 }
-
-func TestRenameWithoutAStackCannotSilentlyStartOnAnEmptyGeneratedVolume(t *testing.T) {
-	s := newContainerSimulation(t, 3)
-	makeSpec := func(name string) *api.ServiceSpec {
-		return addMount(setImage("postgres", makeMountingSpec(name, 1)), &api.Mount{Source: api.FormatImageVolumeName(name, "/data"), Target: "/data"})
-	}
-	s.deployTogether(makeSpec("db"))
-	s.removeNamedService("db")
-	err := s.tryDeployWithRemovals(nil, makeSpec("orders"))
-	knownissue.ExpectFailure(t, "LOSS-113", lo.Validate(err != nil, "the successor of db gets a new volume"))
-}
-
-func TestCommonVariableCannotHideAnExchangeOfGeneratedVolumes(t *testing.T) {
-	s := newContainerSimulation(t, 3)
-	s.deployTogether(makeRoleSpec("a", "", "ROLE=orders"), makeRoleSpec("b", "", "ROLE=users"))
-	err := s.tryDeployWithRemovals(nil, makeRoleSpec("b", "", "ROLE=orders", "TZ=UTC"), makeRoleSpec("a", "", "ROLE=users", "TZ=UTC"))
-	knownissue.ExpectFailure(t, "LOSS-131", lo.Validate(err != nil, "the exchange is accepted, so each role has the other's volume"))
-}
-
-func TestServicesWithEqualTasksCannotSilentlyExchangeGeneratedVolumes(t *testing.T) {
-	s := newContainerSimulation(t, 3)
-	makeSpec := func(name, role string) *api.ServiceSpec {
-		service := makeRoleSpec(name, "")
-		service.Labels = append(service.Labels, &api.Label{Key: "role", Value: role})
-		return service
-	}
-	s.deployTogether(makeSpec("a", "orders"), makeSpec("b", "users"))
-	err := s.tryDeployWithRemovals(nil, makeSpec("b", "orders"), makeSpec("a", "users"))
-	knownissue.ExpectFailure(t, "LOSS-131", lo.Validate(err != nil, "the exchange is accepted, so each role has the other's volume"))
-}

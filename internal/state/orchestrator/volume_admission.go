@@ -739,5 +739,5 @@ func (objectRules) recordDesiredState(*store.Service, *api.Cause) {}
 
 func (o objectRules) recordRemoval(s *store.Service) {
 	o.stopStandbyTasksOf(s)
-	o.recordRepository(s)
+	o.recordLastWriter(s)
 }

@@ -17,35 +17,33 @@ import (
 // serviceTransition is a service before and after a command. previous is nil for a new service, and next for a removed one.
 type serviceTransition struct{ previous, next *store.Service }
 
-// MayAbandonVolumes reports whether service is new, and an earlier one with its name or its image's repository has left generated volumes.
+// MayAbandonVolumes reports whether service is new, and may continue a removed one that has left generated volumes, whatever its mounts.
 func (o *Orchestrator) MayAbandonVolumes(service *api.ServiceSpec) bool {
 	if o.store.IsBelowLevel6() || service == nil || o.store.LookUpService(service.GetName()) != nil {
 		return false
 	}
-	for range o.store.Catalog.ListGeneratedPatterns(service, false) {
-		return true
-	}
-	for range o.store.Catalog.ListPatternsOfRepository(service) {
+	for range o.store.Catalog.ListPredecessorPatterns(service, "") {
 		return true
 	}
 	return false
 }
 
-// recordRepository stores the repository and the program hash of the removed service s in the first of each of its generated volumes.
-func (o objectRules) recordRepository(s *store.Service) {
+// recordLastWriter stores the repository, the stack and the settings of the removed service s in the first of each of its generated volumes.
+func (o objectRules) recordLastWriter(s *store.Service) {
 	if o.store.IsBelowLevel6() {
 		return
 	}
-	var programHash []byte
+	var settings specSettings
 	for _, b := range s.Config.Bindings {
 		v := o.store.Catalog.FindFirstVolume(b.Pattern)
 		if v != nil && v.Definition.Kind == api.VolumeKind_VOLUME_KIND_IMAGE_PATH && b.IsWriter {
-			if programHash == nil {
-				programHash = hashProgram(encodeProgram(s))
+			var cost int
+			if settings.hashes == nil {
+				settings, cost = listSettings(s.Config.Spec)
 			}
+			o.scanCost += (cost + len(settings.hashes)) / admissionCostPerScanCost
 			next := v.CloneRecord()
-			next.LastProgramHash = programHash
-			next.LastRepository, next.LastStack = s.Config.Spec.GetTask().GetRepository(), s.Config.Spec.GetStack()
+			next.LastRepository, next.LastStack, next.LastSettings = s.Config.Spec.GetTask().GetRepository(), s.Config.Spec.GetStack(), settings.hashes
 			o.store.WriteVolume(next)
 		}
 	}
@@ -72,14 +70,9 @@ func (o objectRules) checkSuccessors(before *store.Store, changes []ServiceChang
 			created = append(created, t.next)
 		}
 	}
-	for _, s := range created {
-		if err := a.checkNamesakes(s); err != nil {
-			return err
-		}
-	}
-	err := cmp.Or(a.checkRemovedServices(transitions, created), a.checkExchanges(transitions), a.checkRecreatedServices(created))
+	err := cmp.Or(a.checkRemovedServices(transitions, created), a.checkExchanges(transitions), a.checkRotations(transitions))
 	for index := 0; err == nil && index < len(created); index++ {
-		err = a.checkRepository(created[index])
+		err = a.checkPredecessors(created[index])
 	}
 	return err
 }
@@ -111,11 +104,13 @@ func (a *volumeAdmission) rejectAbandonment(s *store.Service, pattern, target, o
 		"to run without it, mount the path with the scope disposable, or first %s", spec.Quote(target), owner, a.nameVolume(pattern), alternative)
 }
 
-// checkNamesakes compares the new service s with the volumes that removed services with its name have left, also in other stacks.
-func (a *volumeAdmission) checkNamesakes(s *store.Service) error {
-	for pattern := range a.before.Catalog.ListGeneratedPatterns(s.Config.Spec, false) {
-		if v := a.findAbandonedVolume(pattern); v != nil && !a.hasMountAt(s, v.Definition.Origin) {
-			return a.rejectAbandonment(s, pattern, v.Definition.Origin, "an earlier service with its name", deletionAlternative)
+// checkPredecessors rejects the new service s if it would run without the data of an unused generated volume with which it has two of these
+// in common: the name without the stack, the stack or the lack of one, the image's repository, and a new generated volume for the path.
+func (a *volumeAdmission) checkPredecessors(s *store.Service) error {
+	c := &a.before.Catalog
+	for pattern, relation := range c.ListPredecessorPatterns(s.Config.Spec, a.scope.Prefix) {
+		if v := a.findAbandonedVolume(pattern); v != nil && !a.hasMountAt(s, v.Definition.Origin) && a.scope.CoversVolume(pattern) {
+			return a.rejectAbandonment(s, pattern, v.Definition.Origin, relation, deletionAlternative)
 		}
 		if err := a.charge(0); err != nil {
 			return err
@@ -126,26 +121,13 @@ func (a *volumeAdmission) checkNamesakes(s *store.Service) error {
 		if b.Kind != api.VolumeKind_VOLUME_KIND_IMAGE_PATH || b.Mount.GetVolume() != "" || a.hadInstances(b.Pattern) {
 			continue
 		}
-		for pattern := range a.before.Catalog.ListGeneratedPatterns(s.Config.Spec, true) {
-			if v := a.findAbandonedVolume(pattern); v != nil && v.Definition.Origin == b.Origin && a.scope.CoversVolume(pattern) {
-				return a.rejectAmbiguousMount(s, b, pattern, "a service with this name has left in another stack")
+		for pattern, relation := range c.ListPredecessorPatternsAt(s.Config.Spec, b.Origin, a.scope.Prefix) {
+			if a.findAbandonedVolume(pattern) != nil && a.scope.CoversVolume(pattern) {
+				return a.rejectAmbiguousMount(s, b, pattern, relation)
 			}
 			if err := a.charge(0); err != nil {
 				return err
 			}
-		}
-	}
-	return nil
-}
-
-// checkRepository compares the new service s with the volumes that removed services with its image's repository have left in its stack.
-func (a *volumeAdmission) checkRepository(s *store.Service) error {
-	for pattern := range a.before.Catalog.ListPatternsOfRepository(s.Config.Spec) {
-		if v := a.findAbandonedVolume(pattern); v != nil && !a.hasMountAt(s, v.Definition.Origin) && a.scope.CoversVolume(pattern) {
-			return a.rejectAbandonment(s, pattern, v.Definition.Origin, "a removed service with its image's repository", deletionAlternative)
-		}
-		if err := a.charge(0); err != nil {
-			return err
 		}
 	}
 	return nil

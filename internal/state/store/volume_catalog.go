@@ -114,7 +114,7 @@ func (v *VolumeObject) GetName() string {
 func (v *VolumeObject) CloneRecord() *statepb.VolumeRecord {
 	return &statepb.VolumeRecord{
 		Id: v.Id, Definition: v.Definition, WriterServiceIds: v.WriterServiceIds, Users: v.Users, IsReported: v.IsReported,
-		LastRepository: v.LastRepository, LastStack: v.LastStack, LastProgramHash: v.LastProgramHash,
+		LastRepository: v.LastRepository, LastStack: v.LastStack, LastSettings: v.LastSettings,
 	}
 }
 
@@ -155,8 +155,8 @@ func (st *Store) WriteVolume(record *statepb.VolumeRecord) (next *VolumeObject) 
 	default:
 		next = &VolumeObject{record, previous.SourceHash}
 	}
-	c.indexRepository(previous, -1)
-	c.indexRepository(next, 1)
+	c.indexLastWriter(previous, -1)
+	c.indexLastWriter(next, 1)
 	if c.volumes.Set(record.Id-1, next); next != nil {
 		c.volumesByName.Set(next.GetName(), next)
 	}
@@ -212,13 +212,17 @@ func (c *volumeCatalog) ListAliases(source string) iter.Seq[string] {
 
 // ListPatterns iterates over the names, with {{.Task.Slot}} unexpanded, of the volumes that have stack and origin.
 func (c *volumeCatalog) ListPatterns(stack, origin string) iter.Seq[string] {
+	return c.listPatternsWithPrefix(stack, origin, "")
+}
+
+func (c *volumeCatalog) listPatternsWithPrefix(stack, origin, namePrefix string) iter.Seq[string] {
 	return func(yield func(string) bool) {
 		if c.relatives.Len() == 0 {
 			return
 		}
-		prefix := makeRelativeKey(stack, origin, "")
+		prefix := makeRelativeKey(stack, origin, namePrefix)
 		for key := range c.relatives.Ascend(prefix) {
-			if name, found := strings.CutPrefix(key, prefix); !found || !yield(name) {
+			if !strings.HasPrefix(key, prefix) || !yield(key[len(prefix)-len(namePrefix):]) {
 				return
 			}
 		}

@@ -10,13 +10,17 @@ import (
 	"github.com/quorate/quorate/api"
 )
 
-// From feature level 6, two volumes are also relatives if they lead to one location, or if clients have generated them for
-// services whose names differ only in the stack, or that had one repository. These constants take the place of the stack in their keys. No stack has such a name.
+// From feature level 6, two volumes are also relatives if they lead to one location, and a generated volume is related to the services that
+// may continue its own. These constants begin what takes the place of the stack in their keys. No stack has such a name.
 const (
 	locationRelation = "/"
-	serviceRelation  = "*"
-	// repositoryRelation precedes the stack.
-	repositoryRelation = "@"
+	// Each of these relates by two of a service's name without its stack, its stack, its repository, and the path of the volume.
+	nameAndStackRelation       = "*"
+	nameAndPathRelation        = "+"
+	nameAndRepositoryRelation  = "="
+	repositoryAndStackRelation = "@"
+	repositoryAndPathRelation  = "#"
+	stackAndPathRelation       = "&"
 )
 
 // formatLocation returns the host directory, export or device to which definition leads, whatever its name, or "" if only its
@@ -53,47 +57,85 @@ func (c *volumeCatalog) ListPatternsAtLocation(b *Binding) iter.Seq[string] {
 // generatedNameInfix follows the service's name in the pattern of a generated volume.
 const generatedNameInfix = ".{{"
 
-func trimStack(serviceName, stack string) string { return strings.TrimPrefix(serviceName, stack+"_") }
+// TrimStack returns serviceName without the prefix of stack.
+func TrimStack(serviceName, stack string) string { return strings.TrimPrefix(serviceName, stack+"_") }
 
-// listLevel6RelativeKeys returns the keys of definition under locationRelation and serviceRelation.
+// getGeneratingService returns the name of the service after which the volume with definition is named, if clients have generated it.
+func getGeneratingService(definition *api.VolumeDefinition) (serviceName string, found bool) {
+	serviceName, _, found = strings.Cut(cmp.Or(definition.Pattern, definition.Name), generatedNameInfix)
+	return serviceName, found && definition.Kind == api.VolumeKind_VOLUME_KIND_IMAGE_PATH
+}
+
+// GetShortServiceName returns the name, without its stack, of the service of the generated volume with definition.
+func GetShortServiceName(definition *api.VolumeDefinition) string {
+	serviceName, _ := getGeneratingService(definition)
+	return TrimStack(serviceName, definition.Stack)
+}
+
+// listLevel6RelativeKeys returns the keys of definition under locationRelation, and under the relations that need only its service's name.
 func listLevel6RelativeKeys(definition *api.VolumeDefinition) (keys []string) {
 	pattern := cmp.Or(definition.Pattern, definition.Name)
 	if location := formatLocation(definition); location != "" {
 		keys = append(keys, makeRelativeKey(locationRelation, location, pattern))
 	}
-	if serviceName, _, found := strings.Cut(pattern, generatedNameInfix); found && definition.Kind == api.VolumeKind_VOLUME_KIND_IMAGE_PATH {
-		keys = append(keys, makeRelativeKey(serviceRelation, trimStack(serviceName, definition.Stack), pattern))
+	if serviceName, found := getGeneratingService(definition); found {
+		keys = append(keys, makeRelativeKey(nameAndStackRelation, serviceName, pattern),
+			makeRelativeKey(nameAndPathRelation+GetShortServiceName(definition), definition.Origin, pattern))
 	}
 	return keys
 }
 
-// ListGeneratedPatterns iterates over the names, with {{.Task.Slot}} unexpanded, of the volumes that clients have generated for a
-// service with the name of service. With includesOtherStacks, the name may have another stack's prefix, or none.
-func (c *volumeCatalog) ListGeneratedPatterns(service *api.ServiceSpec, includesOtherStacks bool) iter.Seq[string] {
-	return func(yield func(string) bool) {
-		relation, ownPrefix := makeRelativeKey(serviceRelation, trimStack(service.GetName(), service.GetStack()), ""), ""
-		if !includesOtherStacks {
-			ownPrefix = service.GetName() + generatedNameInfix
-		}
-		for key := range c.relatives.Ascend(relation + ownPrefix) {
-			if pattern, found := strings.CutPrefix(key, relation); !found || !strings.HasPrefix(pattern, ownPrefix) || !yield(pattern) {
-				return
+// indexLastWriter adds v, which may be nil, to the relatives of its last removed writer with delta 1, or removes it with -1.
+func (c *volumeCatalog) indexLastWriter(v *VolumeObject, delta int) {
+	if v == nil || v.LastRepository == "" {
+		return
+	}
+	pattern := cmp.Or(v.Definition.Pattern, v.Definition.Name)
+	c.countRelative(makeRelativeKey(nameAndRepositoryRelation+GetShortServiceName(v.Definition), v.LastRepository, pattern), delta)
+	c.countRelative(makeRelativeKey(repositoryAndStackRelation+v.LastRepository, v.LastStack, pattern), delta)
+	c.countRelative(makeRelativeKey(repositoryAndPathRelation+v.LastRepository, v.Definition.Origin, pattern), delta)
+	c.countRelative(makeRelativeKey(stackAndPathRelation+v.LastStack, v.Definition.Origin, pattern), delta)
+}
+
+// relativeQuery selects the keys that begin with relation and value. description says in a rejection how their volumes are related.
+type relativeQuery struct{ relation, value, description string }
+
+// listRelatives iterates over the patterns that start with prefix and match one of queries, with the description of that query.
+func (c *volumeCatalog) listRelatives(prefix string, queries ...relativeQuery) iter.Seq2[string, string] {
+	return func(yield func(string, string) bool) {
+		for _, query := range queries {
+			for pattern := range c.listPatternsWithPrefix(query.relation, query.value, prefix) {
+				if !yield(pattern, query.description) {
+					return
+				}
 			}
 		}
 	}
 }
 
-// indexRepository adds v, which may be nil, to the relatives of its last repository with delta 1, or removes it with -1.
-func (c *volumeCatalog) indexRepository(v *VolumeObject, delta int) {
-	if v != nil && v.LastRepository != "" {
-		c.countRelative(makeRelativeKey(repositoryRelation+v.LastStack, v.LastRepository, cmp.Or(v.Definition.Pattern, v.Definition.Name)), delta)
-	}
+// ListPredecessorPatterns iterates over the names, with {{.Task.Slot}} unexpanded and starting with prefix, of the generated volumes whose
+// service has had two of the name, the stack and the repository of service. The second value names that service.
+func (c *volumeCatalog) ListPredecessorPatterns(service *api.ServiceSpec, prefix string) iter.Seq2[string, string] {
+	repository := service.GetTask().GetRepository()
+	return c.listRelatives(prefix,
+		relativeQuery{nameAndStackRelation, service.GetName(), "an earlier service with its name"},
+		relativeQuery{repositoryAndStackRelation + repository, service.GetStack(), "a removed service with its image's repository"},
+		relativeQuery{nameAndRepositoryRelation + TrimStack(service.GetName(), service.GetStack()), repository, "a service of another stack with its name and repository"})
 }
 
-// ListPatternsOfRepository iterates over the names, with {{.Task.Slot}} unexpanded, of the generated volumes whose last
-// removed writer had the repository of service, and its stack or likewise none.
-func (c *volumeCatalog) ListPatternsOfRepository(service *api.ServiceSpec) iter.Seq[string] {
-	return c.ListPatterns(repositoryRelation+service.GetStack(), service.GetTask().GetRepository())
+// ListPredecessorPatternsAt is ListPredecessorPatterns for the volumes of the path origin whose service has had one of those three. The
+// second value is a relative clause about the volume.
+func (c *volumeCatalog) ListPredecessorPatternsAt(service *api.ServiceSpec, origin, prefix string) iter.Seq2[string, string] {
+	return c.listRelatives(prefix,
+		relativeQuery{nameAndPathRelation + TrimStack(service.GetName(), service.GetStack()), origin, "a service with this name has left in another stack"},
+		relativeQuery{repositoryAndPathRelation + service.GetTask().GetRepository(), origin, "a removed service with this image's repository has left"},
+		relativeQuery{stackAndPathRelation + service.GetStack(), origin, "a removed service has left for this path"})
+}
+
+// ListRemovedPatternsOfStack iterates over the names, with {{.Task.Slot}} unexpanded and starting with prefix, of the generated volumes of
+// the path origin whose last removed writer has had stack, or likewise none.
+func (c *volumeCatalog) ListRemovedPatternsOfStack(stack, origin, prefix string) iter.Seq[string] {
+	return c.listPatternsWithPrefix(stackAndPathRelation+stack, origin, prefix)
 }
 
 // FindFirstVolume returns the volume that slot 1 mounts under pattern, or nil.

@@ -934,10 +934,10 @@ type VolumeRecord struct {
 	// For the generated volume of slot 1: the image without its tag, and the stack if any, of the last writer that was removed. From feature level 6.
 	LastRepository string `protobuf:"bytes,31,opt,name=last_repository,json=lastRepository,proto3" json:"last_repository,omitempty"`
 	LastStack      string `protobuf:"bytes,32,opt,name=last_stack,json=lastStack,proto3" json:"last_stack,omitempty"`
-	// The SHA-256 of that writer's repository, command and environment.
-	LastProgramHash []byte `protobuf:"bytes,33,opt,name=last_program_hash,json=lastProgramHash,proto3" json:"last_program_hash,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The sorted hashes of that writer's settings.
+	LastSettings  []uint64 `protobuf:"fixed64,34,rep,packed,name=last_settings,json=lastSettings,proto3" json:"last_settings,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *VolumeRecord) Reset() {
@@ -1019,9 +1019,9 @@ func (x *VolumeRecord) GetLastStack() string {
 	return ""
 }
 
-func (x *VolumeRecord) GetLastProgramHash() []byte {
+func (x *VolumeRecord) GetLastSettings() []uint64 {
 	if x != nil {
-		return x.LastProgramHash
+		return x.LastSettings
 	}
 	return nil
 }
@@ -2011,7 +2011,7 @@ const file_internal_wire_statepb_volume_proto_rawDesc = "" +
 	"\x10migration_cursor\x18\r \x01(\fR\x0fmigrationCursor\x12&\n" +
 	"\x0flast_restore_id\x18\x0e \x01(\x04R\rlastRestoreId\x12\x1d\n" +
 	"\n" +
-	"move_count\x18\x14 \x01(\x04R\tmoveCount\"\xcd\x02\n" +
+	"move_count\x18\x14 \x01(\x04R\tmoveCount\"\xc6\x02\n" +
 	"\fVolumeRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12<\n" +
 	"\n" +
@@ -2023,8 +2023,8 @@ const file_internal_wire_statepb_volume_proto_rawDesc = "" +
 	"isReported\x12'\n" +
 	"\x0flast_repository\x18\x1f \x01(\tR\x0elastRepository\x12\x1d\n" +
 	"\n" +
-	"last_stack\x18  \x01(\tR\tlastStack\x12*\n" +
-	"\x11last_program_hash\x18! \x01(\fR\x0flastProgramHash\"?\n" +
+	"last_stack\x18  \x01(\tR\tlastStack\x12#\n" +
+	"\rlast_settings\x18\" \x03(\x06R\flastSettings\"?\n" +
 	"\n" +
 	"VolumeUser\x12\x1d\n" +
 	"\n" +

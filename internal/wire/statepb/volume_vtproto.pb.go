@@ -258,10 +258,10 @@ func (m *VolumeRecord) CloneVT() *VolumeRecord {
 		}
 		r.Users = tmpContainer
 	}
-	if rhs := m.LastProgramHash; rhs != nil {
-		tmpBytes := make([]byte, len(rhs))
-		copy(tmpBytes, rhs)
-		r.LastProgramHash = tmpBytes
+	if rhs := m.LastSettings; rhs != nil {
+		tmpContainer := make([]uint64, len(rhs))
+		copy(tmpContainer, rhs)
+		r.LastSettings = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -904,8 +904,14 @@ func (this *VolumeRecord) EqualVT(that *VolumeRecord) bool {
 	if this.LastStack != that.LastStack {
 		return false
 	}
-	if string(this.LastProgramHash) != string(that.LastProgramHash) {
+	if len(this.LastSettings) != len(that.LastSettings) {
 		return false
+	}
+	for i, vx := range this.LastSettings {
+		vy := that.LastSettings[i]
+		if vx != vy {
+			return false
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1998,14 +2004,16 @@ func (m *VolumeRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if len(m.LastProgramHash) > 0 {
-		i -= len(m.LastProgramHash)
-		copy(dAtA[i:], m.LastProgramHash)
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.LastProgramHash)))
+	if len(m.LastSettings) > 0 {
+		for iNdEx := len(m.LastSettings) - 1; iNdEx >= 0; iNdEx-- {
+			i -= 8
+			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.LastSettings[iNdEx]))
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.LastSettings)*8))
 		i--
 		dAtA[i] = 0x2
 		i--
-		dAtA[i] = 0x8a
+		dAtA[i] = 0x92
 	}
 	if len(m.LastStack) > 0 {
 		i -= len(m.LastStack)
@@ -3193,9 +3201,8 @@ func (m *VolumeRecord) SizeVT() (n int) {
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	l = len(m.LastProgramHash)
-	if l > 0 {
-		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	if len(m.LastSettings) > 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.LastSettings)*8)) + len(m.LastSettings)*8
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5466,40 +5473,58 @@ func (m *VolumeRecord) UnmarshalVT(dAtA []byte) error {
 			}
 			m.LastStack = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
-		case 33:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field LastProgramHash", wireType)
-			}
-			var byteLen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
+		case 34:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
 					return io.ErrUnexpectedEOF
 				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				byteLen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.LastSettings = append(m.LastSettings, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
 				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.LastSettings) == 0 {
+					m.LastSettings = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.LastSettings = append(m.LastSettings, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastSettings", wireType)
 			}
-			if byteLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + byteLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.LastProgramHash = append(m.LastProgramHash[:0], dAtA[iNdEx:postIndex]...)
-			if m.LastProgramHash == nil {
-				m.LastProgramHash = []byte{}
-			}
-			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
