@@ -1,4 +1,4 @@
-# SEC-70: a worker without service networks ran its tasks without isolation (partly fixed)
+# SEC-70: a worker without service networks ran its tasks without isolation
 
 Found by a reader of the manual (a model).
 
@@ -21,5 +21,15 @@ A bridge for each task would not help there, because the machine forwards betwee
 **Cost.** One more request to the engine for each such task. Running containers stay as they are until they are replaced. An engine with `--ip-masq=false` or `--bridge=none` counts as one without a firewall, so an agent
 without service networks runs no task on it unless it has the network capabilities of the packaged unit. The rule outlasts its bridge until the next boot.
 
-**What remains.** An engine with live restore keeps the options of its default bridge if containers run during its restart. The agent then misses a change to `--iptables=false`, and new tasks reach each other once the engine's
-earlier rules are deleted. An independent tester (a model) found that, and attempted no fix. `scripts/reproduce SEC-70` runs `bridge-after-live-restore-is-open.sh`, which is expected to fail.
+**Third fix, for live restore.** Such an engine keeps the options of its default bridge if containers run during its restart, so the agent missed a change to `--iptables=false`. An independent tester (a model) found that.
+The agent no longer asks whether its own isolation is needed: it isolates every container that it can. That also protects running tasks from a later change of the engine. It marks all ports of the bridge,
+so that it need not see the container's process.
+
+Only an agent that cannot do so needs evidence of the firewall. With live restore, the default bridge counts only if it is newer than the engine's process. Otherwise the agent reads that process's arguments and configuration file.
+Refusing all tasks beside an older bridge would have been simpler, but would end the use of live restore on such workers.
+
+`TestTasksCannotReachEachOtherAfterALiveRestoreWithoutAFirewall` and `TestAgentThatCannotIsolateRunsTasksAfterALiveRestoreOnlyWithAFirewall` use real engines, and fail without this fix. They replace the tester's script.
+`TestFirewallOfARestoredEngineFollowsItsSettings` checks the sources of the setting.
+
+Every worker without service networks now gets the routing rule. An agent that cannot isolate sends two more requests for each task, and one that can lists the machine's links. With live restore, the former runs no new task if it does not see the engine's process, or if the engine
+has restored containers and its configuration file has changed since or is unreadable.

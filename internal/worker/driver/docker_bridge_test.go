@@ -22,7 +22,8 @@ func TestDockerContainersOutsideTheRouterCannotReachEachOther(t *testing.T) {
 	require.Len(t, endpoints, 1)
 	f.launchTask(2, f.createSpec("get=http://"+endpoints[0].IPAddress.String()))
 	f.expectExit(2, 1, "")
-	require.Contains(t, f.readOutput(2), "Timeout")
+	// An isolated port passes no ARP request, and a firewall drops the packets.
+	require.Regexp(t, "no route to host|Timeout", f.readOutput(2))
 }
 
 func TestDockerContainerOnTheIsolatedBridgeUsesItsDNSServers(t *testing.T) {

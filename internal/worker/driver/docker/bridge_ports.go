@@ -2,21 +2,18 @@ package docker
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"net"
-	"path/filepath"
-	"strconv"
 
 	"github.com/moby/moby/api/types/network"
 	"github.com/vishvananda/netlink"
 	"golang.org/x/sys/unix"
-
-	"github.com/quorate/quorate/internal/worker/network/namespace"
 )
 
-// An engine with --iptables=false accepts interContainerOption, and does not enforce it. The agent then isolates the bridge itself, with
-// no firewall: isolated ports exchange no frames, and a routing rule keeps the machine from forwarding between them.
+// An engine with --iptables=false accepts interContainerOption, and does not enforce it. The agent therefore isolates each container
+// itself, with no firewall: isolated ports exchange no frames, and a routing rule keeps the machine from forwarding between them.
 
 const (
 	// bridgeRulePriority follows the rule for the machine's own addresses, so that containers still reach their gateway.
@@ -25,46 +22,51 @@ const (
 	firewallRemedy = "run the engine with its default bridge, --iptables and --ip-masq, or give the worker service networks"
 )
 
-// provesFirewall reports whether the options of bridge, which has inherited them, show that the engine manages firewall rules. The engine's
-// API has no such field, but --iptables=false turns off --ip-masq.
-func provesFirewall(bridge network.Network) bool { return bridge.Options[masqueradeOption] == "true" }
-
-// isolateContainer separates the container of the process with pid from the others on bridge. Its command has not begun.
-func (d *Driver) isolateContainer(bridge *network.Network, pid int) error {
+// isolateContainer separates the container of t, whose command has not begun, from the others on its bridge.
+func (d *Driver) isolateContainer(ctx context.Context, t *task) error {
 	const linkIDLength = 12
+	bridge := t.command.isolatedBridge
 	link, err := netlink.LinkByName("br-" + bridge.ID[:min(len(bridge.ID), linkIDLength)])
 	if err == nil {
-		err = cmp.Or(d.isolatePort(link, pid), prohibitForwarding(bridge, link.Attrs().Name))
+		err = cmp.Or(isolatePorts(ctx, link), prohibitForwarding(bridge, link.Attrs().Name))
 	}
 	if err != nil {
-		return fmt.Errorf("the engine may lack a firewall, and the worker cannot isolate the container itself (%w); %s", err, firewallRemedy)
+		return d.requireEngineFirewall(ctx, t, err)
 	}
 	return nil
 }
 
-func (d *Driver) isolatePort(bridge netlink.Link, pid int) error {
-	opened, err := namespace.Open(filepath.Join(d.config.procDirectory, strconv.Itoa(pid), "ns/net"))
+// requireEngineFirewall decides whether t may run although the agent cannot isolate its container, because of isolationError.
+func (d *Driver) requireEngineFirewall(ctx context.Context, t *task, isolationError error) error {
+	if err := d.checkEngineFirewall(ctx, t.EngineInstance); err != nil {
+		return fmt.Errorf("the engine may lack a firewall (%w), and the worker cannot isolate the container (%w); %s", err, isolationError, firewallRemedy)
+	}
+	return nil
+}
+
+// isolatePorts covers all ports of bridge, because only an agent that sees the container's process could tell its port from the others.
+func isolatePorts(ctx context.Context, bridge netlink.Link) error {
+	isPort := func(link netlink.Link) bool { return link.Attrs().MasterIndex == bridge.Attrs().Index }
+	links, err := netlink.LinkList()
+	for errors.Is(err, netlink.ErrDumpInterrupted) && ctx.Err() == nil {
+		links, err = netlink.LinkList()
+	}
 	if err != nil {
 		return err
 	}
-	defer opened.Close()
-	handle, err := opened.OpenNetlink()
-	if err != nil {
-		return err
+	for _, link := range links {
+		if !isPort(link) {
+			continue
+		}
+		if err := netlink.LinkSetIsolated(link, true); err != nil {
+			// Another container may have exited since the listing.
+			current, lookupErr := netlink.LinkByIndex(link.Attrs().Index)
+			if _, isRemoved := errors.AsType[netlink.LinkNotFoundError](lookupErr); !isRemoved && (lookupErr != nil || isPort(current)) {
+				return err
+			}
+		}
 	}
-	defer handle.Close()
-	inner, err := handle.LinkByName("eth0")
-	if err != nil {
-		return err
-	}
-	port, err := netlink.LinkByIndex(inner.Attrs().ParentIndex)
-	if err != nil {
-		return err
-	}
-	if port.Attrs().MasterIndex != bridge.Attrs().Index {
-		return fmt.Errorf("link %s is no port of %s", port.Attrs().Name, bridge.Attrs().Name)
-	}
-	return netlink.LinkSetIsolated(port, true)
+	return nil
 }
 
 func prohibitForwarding(bridge *network.Network, linkName string) error {

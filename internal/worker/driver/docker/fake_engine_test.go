@@ -94,6 +94,7 @@ func newFakeEngine(t *testing.T) *fakeEngine {
 	}
 	e.setBootID("first boot")
 	e.setStartTime(1)
+	require.NoError(t, os.WriteFile(filepath.Join(e.config.procDirectory, "stat"), []byte("btime 1\n"), 0o600))
 	e.addRoutes()
 	server := &http.Server{Handler: e.createHandler()}
 	go server.Serve(lo.Must(net.Listen("unix", socketDirectory+"/socket"))) //nolint:errcheck // It ends with the server.
@@ -204,7 +205,10 @@ func (e *fakeEngine) addRoutes() {
 		"GET /networks": func(*http.Request) (int, any) {
 			return http.StatusOK, []network.Network{{Name: network.NetworkBridge, Options: map[string]string{masqueradeOption: "true"}}}
 		},
-		"POST /networks/create": func(*http.Request) (int, any) { return http.StatusCreated, struct{}{} },
+		"GET /networks/{name}": func(request *http.Request) (int, any) {
+			return http.StatusOK, network.Network{ID: request.PathValue("name"), Created: time.Now(), Options: map[string]string{masqueradeOption: "true"}}
+		},
+		"POST /networks/create": func(*http.Request) (int, any) { return http.StatusCreated, network.CreateResponse{ID: "isolated"} },
 		"DELETE /images/":       func(*http.Request) (int, any) { return http.StatusOK, []any{} },
 		"GET /images/json": func(*http.Request) (int, any) {
 			return http.StatusOK, lo.MapToSlice(e.images, func(_ string, cached image.InspectResponse) image.Summary { return image.Summary{ID: cached.ID} })

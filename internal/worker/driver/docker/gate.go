@@ -33,8 +33,8 @@ type gatedCommand struct {
 	gate.Command
 	// routerVersion is 0 for a task without an attachment.
 	routerVersion uint64
-	// unfilteredBridge is the container's bridge if the engine may not isolate it, and otherwise nil.
-	unfilteredBridge *network.Network
+	// isolatedBridge is nil for a container on the router or in the host's network.
+	isolatedBridge *network.Network
 }
 
 // errGateInvisible means that the engine has another mount namespace, as for an agent in a container.

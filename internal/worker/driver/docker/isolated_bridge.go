@@ -3,6 +3,7 @@ package docker
 import (
 	"context"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"hash/crc32"
 	"maps"
@@ -52,17 +53,13 @@ func (d *Driver) attachToIsolatedBridge(ctx context.Context, t *task, host *cont
 	if err != nil {
 		return fmt.Errorf("the worker has no service networks, and the engine cannot isolate the container on a bridge: %s", describeEngineError(err))
 	}
-	switch host.NetworkMode = container.NetworkMode(bridge.Name); {
-	case provesFirewall(bridge):
-	case t.command == nil:
-		return fmt.Errorf("the engine may lack a firewall, and the worker cannot isolate a container without a gate; %s", firewallRemedy)
-	default:
-		// Only the engine knows a subnet from its address pools.
-		inspected, err := d.getEngine().NetworkInspect(ctx, bridge.ID, client.NetworkInspectOptions{})
-		t.command.unfilteredBridge = &inspected.Network.Network
-		return err
+	if host.NetworkMode = container.NetworkMode(bridge.Name); t.command == nil {
+		return d.requireEngineFirewall(ctx, t, errors.New("it has no gate"))
 	}
-	return nil
+	// Only the engine knows a subnet from its address pools.
+	inspected, err := d.getEngine().NetworkInspect(ctx, bridge.ID, client.NetworkInspectOptions{})
+	t.command.isolatedBridge = &inspected.Network.Network
+	return err
 }
 
 func (d *Driver) ensureIsolatedBridge(ctx context.Context) (network.Network, error) {

@@ -100,10 +100,15 @@ func (d *Driver) hasMainProcessExited(t *task, pid int, engineInstance string) b
 
 // seesEngine reports whether instance, a result of identifyEngine, is dockerd itself and not a proxy.
 func (d *Driver) seesEngine(instance string) bool {
+	stat, err := d.readProcessStat(parseEngineProcessID(instance))
+	return err == nil && stat.Comm == "dockerd"
+}
+
+// parseEngineProcessID returns the PID in a result of identifyEngine, or 0.
+func parseEngineProcessID(instance string) int {
 	text, _, _ := strings.Cut(instance, "/")
 	pid, _ := strconv.Atoi(text)
-	stat, err := d.readProcessStat(pid)
-	return err == nil && stat.Comm == "dockerd"
+	return pid
 }
 
 // listProcesses returns the live processes in the container's control group that the agent can see.

@@ -147,8 +147,8 @@ func (d *Driver) startContainer(ctx context.Context, t *task, mayStart func() bo
 			return err
 		case d.startHold.IsActive():
 			return errStartHeld
-		case t.command.unfilteredBridge != nil:
-			return d.isolateContainer(t.command.unfilteredBridge, pid)
+		case t.command.isolatedBridge != nil:
+			return d.isolateContainer(ctx, t)
 		case t.Attachment == nil:
 			return nil
 		}
