@@ -60,7 +60,7 @@ func TestDeployOfAJobWaitsForItsContainer(t *testing.T) {
 	f := newFixture(t, 1)
 	f.pushImage("job:1", "")
 	f.expectSuccess("service create --name good --mode replicated-job --replicas 2 REGISTRY/job:1 sleep=3000", `2/2 complete`)
-	f.expectFailure("service create --name bad --mode replicated-job --restart-delay 100ms REGISTRY/job:1 exit=7",
+	f.expectFailure("service create --name bad --mode replicated-job --restart-delay 100ms --progress-timeout 12s REGISTRY/job:1 exit=7",
 		`job bad keeps failing.* exited with code 7`)
 }
 

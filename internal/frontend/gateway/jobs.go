@@ -40,7 +40,7 @@ func (g *gateway) waitForJob(request *http.Request, wait jobWait, document apijs
 	if err == nil {
 		return document, nil
 	}
-	if state == jobs.StateFailed {
+	if _, isRetrying := errors.AsType[*jobs.RetryError](err); isRetrying || state == jobs.StateFailed {
 		if task := g.findFailedTask(request.Context(), wait.name); task != nil && task.UpdatedAtMs >= wait.startedAtMs {
 			job["task_id"], job["exit_code"], job["cause"] = apijson.TaskID(task.Id), task.ExitCode, task.Message
 		}
@@ -96,9 +96,11 @@ func (g *gateway) followJob(ctx context.Context, wait *jobWait) (jobs.State, err
 		}
 		var err error
 		state, err = tracker.UpdateState(time.Now(), job)
-		switch {
+		switch retryError := tracker.FindRetryError(time.Now()); {
 		case err != nil || state == jobs.StateComplete:
 			return state, err
+		case retryError != nil && retryError.Duration >= g.Timeout:
+			return state, retryError
 		case state != jobs.StatePending && job.Spec.GetTask().IsContainer():
 			activeAt = time.Now()
 		case time.Since(activeAt) < g.Timeout:

@@ -10,10 +10,6 @@ import (
 	"github.com/quorate/quorate/internal/state/spec"
 )
 
-// retryPeriod is how long a job without a limit on its attempts may keep failing before it counts as failed. With the
-// default restart delay it allows three attempts, since a first one often precedes the database that it needs.
-const retryPeriod = 12 * time.Second
-
 // State is how far a job has come.
 type State string
 
@@ -73,7 +69,7 @@ func (t *Tracker) UpdateState(now time.Time, job *api.ServiceInfo) (State, error
 		t.failureCount, t.lastFailure = t.failureCount+1, job.LastFailure
 	}
 	if t.runCommand != nil {
-		return t.getRunState(now, job)
+		return t.getRunState(job)
 	}
 	if job.JobStatus.GetLastRun().GetState() == api.JobRunState_JOB_RUN_STATE_WAITING {
 		// The job has 0 desired tasks until the run starts, and its other counts are those of the previous run.
@@ -86,8 +82,6 @@ func (t *Tracker) UpdateState(now time.Time, job *api.ServiceInfo) (State, error
 	switch {
 	case !isRolling && job.FailedTasks > 0:
 		return StateFailed, fmt.Errorf("job %s failed: %s", name, job.LastFailure)
-	case !isRolling && t.keepsFailing(now, job):
-		return StateFailed, newRetryError(job)
 	case !job.Spec.GetGlobal() && job.DesiredTasks < t.requestedCount:
 		return StateFailed, fmt.Errorf("another command has scaled job %s from %d to %d replicas before it completed",
 			name, t.requestedCount, job.DesiredTasks)
@@ -112,17 +106,31 @@ func getActiveState(job *api.ServiceInfo) State {
 
 func isRetrying(job *api.ServiceInfo) bool { return job.RestartingTasks > 0 && job.LastFailure != "" }
 
-// keepsFailing reports whether job has failed for retryPeriod, and its restart policy never gives up.
-func (t *Tracker) keepsFailing(now time.Time, job *api.ServiceInfo) bool {
+// RetryError ends the wait for a job that has no outcome, because the cluster restarts it without a limit.
+type RetryError struct {
+	name, lastFailure string
+	// Duration is the time since the first failure after the last completion of a replica.
+	Duration time.Duration
+}
+
+func (e *RetryError) Error() string {
+	return fmt.Sprintf("job %s keeps failing after %v, and may still complete, because the cluster keeps restarting it: %s",
+		e.name, e.Duration.Round(time.Second), e.lastFailure)
+}
+
+// FindRetryError returns nil unless the job of the last UpdateState waits for a restart, and its restart policy never gives up. Such a job
+// never fails, so the caller compares Duration with its own timeout.
+func (t *Tracker) FindRetryError(now time.Time) *RetryError {
+	job := t.previous
 	// A window resets the count of attempts. For a scheduled job it does so only below feature level 6, which its failures show.
 	maxRestartCount := uint64(spec.GetMaxAttempts(job.Spec)) * uint64(max(job.DesiredTasks, 1))
 	resetsAttempts := job.Spec.GetRestart().GetWindowMs() != 0 && (job.Spec.GetSchedule() == nil || t.failureCount > maxRestartCount)
-	retriesForever := maxRestartCount == 0 || resetsAttempts
-	return isRetrying(job) && retriesForever && now.Sub(t.failingSince) >= retryPeriod
-}
-
-func newRetryError(job *api.ServiceInfo) error {
-	return fmt.Errorf("job %s keeps failing, and the cluster keeps restarting it: %s", job.Spec.GetName(), job.LastFailure)
+	// The cluster ends a rollout by itself. Until then, and while a run waits, the counts include earlier tasks.
+	hasOwnCounts := (t.runCommand != nil || !hasActiveRollout(job)) && job.JobStatus.GetLastRun().GetState() != api.JobRunState_JOB_RUN_STATE_WAITING
+	if !isRetrying(job) || !hasOwnCounts || maxRestartCount != 0 && !resetsAttempts {
+		return nil
+	}
+	return &RetryError{name: job.Spec.GetName(), lastFailure: job.LastFailure, Duration: now.Sub(t.failingSince)}
 }
 
 func hasActiveRollout(job *api.ServiceInfo) bool {

@@ -13,7 +13,7 @@ import (
 func TestUpdateState(t *testing.T) {
 	const failure = ` last_failure: "exited with code 3" `
 	const retrying = "desired_tasks: 2 restarting_tasks: 1" + failure
-	// The statuses of a case are one retryPeriod apart, and the state is that after the last.
+	// The statuses of a case are one minute apart, and the state is that after the last.
 	for name, test := range map[string]struct {
 		statuses []string
 		expected State
@@ -29,11 +29,11 @@ func TestUpdateState(t *testing.T) {
 		"previous run failed":   {[]string{"desired_tasks: 1 failed_tasks: 1 rollout_state: ROLLOUT_STATE_UPDATING"}, StateStarting},
 		"requested run waits":   {[]string{"completed_tasks: 1 job_status {runs {state: JOB_RUN_STATE_WAITING}}"}, StateStarting},
 		"first failure":         {[]string{retrying}, StateRunning},
-		"endless failures":      {[]string{retrying, retrying}, StateFailed},
+		"endless failures":      {[]string{retrying, retrying}, StateRunning},
 		"long retry":            {[]string{retrying, "desired_tasks: 2 running_tasks: 1" + failure}, StateRunning},
 		"completion in between": {[]string{retrying, retrying + "completed_tasks: 1"}, StateRunning},
 		"attempts left":         {[]string{retrying, retrying + "spec {restart {max_attempts: 9}}"}, StateRunning},
-		"attempts in a window":  {[]string{retrying, retrying + "spec {restart {max_attempts: 9 window_ms: 1}}"}, StateFailed},
+		"attempts in a window":  {[]string{retrying, retrying + "spec {restart {max_attempts: 9 window_ms: 1}}"}, StateRunning},
 	} {
 		t.Run(name, func(t *testing.T) {
 			var tracker Tracker
@@ -42,9 +42,14 @@ func TestUpdateState(t *testing.T) {
 			for index, status := range test.statuses {
 				job := &api.ServiceInfo{}
 				require.NoError(t, prototext.Unmarshal([]byte(status), job))
-				state, err = tracker.UpdateState(time.Unix(1, 0).Add(time.Duration(index)*retryPeriod), job)
+				state, err = tracker.UpdateState(time.Unix(1, 0).Add(time.Duration(index)*time.Minute), job)
 			}
 			require.Equal(t, test.expected, state)
+			retryError := tracker.FindRetryError(time.Unix(1, 0).Add(time.Duration(len(test.statuses)-1) * time.Minute))
+			require.Equal(t, name == "endless failures" || name == "attempts in a window", retryError != nil && retryError.Duration >= time.Minute)
+			if retryError != nil {
+				require.ErrorContains(t, retryError, "exited with code 3")
+			}
 			if state == StateFailed {
 				require.ErrorContains(t, err, "exited with code 3")
 			} else {
@@ -61,4 +66,16 @@ func TestJobThatIsScaledDownHasNotCompleted(t *testing.T) {
 	state, err := tracker.UpdateState(time.Unix(2, 0), &api.ServiceInfo{StoppingTasks: 1})
 	require.Equal(t, StateFailed, state)
 	require.ErrorContains(t, err, "from 1 to 0 replicas")
+}
+
+func TestWaitOutlastsTheRetriesOfAJob(t *testing.T) {
+	var tracker Tracker
+	job := &api.ServiceInfo{Spec: &api.ServiceSpec{Name: "migrate", Job: true}, DesiredTasks: 1, RestartingTasks: 1, LastFailure: "exit code 1"}
+	failedAt := time.Unix(1_800_000_000, 0)
+	for _, elapsed := range []time.Duration{0, 15 * time.Second, time.Hour} {
+		state, err := tracker.UpdateState(failedAt.Add(elapsed), job)
+		require.NoError(t, err)
+		require.Equal(t, StateRunning, state)
+		require.Equal(t, elapsed, tracker.FindRetryError(failedAt.Add(elapsed)).Duration)
+	}
 }

@@ -3,7 +3,6 @@ package jobs
 import (
 	"fmt"
 	"strings"
-	"time"
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/client"
@@ -14,7 +13,7 @@ import (
 func (t *Tracker) FollowRun(result *api.Result) { t.runCommand = result }
 
 // getRunState is UpdateState after FollowRun. The cluster decides the outcome of a run.
-func (t *Tracker) getRunState(now time.Time, job *api.ServiceInfo) (State, error) {
+func (t *Tracker) getRunState(job *api.ServiceInfo) (State, error) {
 	switch run, name := client.FindRun(job, t.runCommand), job.Spec.GetName(); {
 	case run == nil:
 		return StatePending, fmt.Errorf("job %s no longer has the run, because it was removed or has had later runs", name)
@@ -24,8 +23,6 @@ func (t *Tracker) getRunState(now time.Time, job *api.ServiceInfo) (State, error
 		return StateComplete, nil
 	case run.State == api.JobRunState_JOB_RUN_STATE_WAITING:
 		return StateStarting, nil
-	case t.keepsFailing(now, job):
-		return StateFailed, newRetryError(job)
 	}
 	return getActiveState(job), nil
 }

@@ -26,6 +26,7 @@ func describeJob(tracker *jobs.Tracker, job *api.ServiceInfo) (observation, erro
 		done:        state == jobs.StateComplete,
 		warning:     appendLostTaskWarning("", job.Spec.GetName(), job.LostTasks),
 		isJobActive: state == jobs.StateRunning && job.Spec.GetTask().IsContainer(),
+		retryError:  tracker.FindRetryError(time.Now()),
 		hasDeadline: job.RolloutState == api.RolloutState_ROLLOUT_STATE_UPDATING,
 	}
 	if current.done && job.DesiredTasks == 0 && job.Spec.GetSchedule() == nil && current.warning == "" {

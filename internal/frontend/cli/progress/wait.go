@@ -15,6 +15,7 @@ import (
 	"github.com/quorate/quorate/internal/frontend/cli/app"
 	"github.com/quorate/quorate/internal/frontend/cli/lists"
 	"github.com/quorate/quorate/internal/frontend/cli/output"
+	"github.com/quorate/quorate/internal/frontend/jobs"
 )
 
 // Options are the flags of a command that waits for its tasks.
@@ -59,6 +60,8 @@ type observation struct {
 	showsEveryExit bool
 	// isJobActive says that a task of a job runs or is about to restart, or that a move copies data, which counts as progress.
 	isJobActive bool
+	// retryError, if set, ends the wait once its duration has reached the progress timeout.
+	retryError *jobs.RetryError
 }
 
 func (o observation) String() string {
@@ -99,6 +102,9 @@ func (t *tracker) update(now time.Time, current observation, progressTimeout tim
 			return false, fmt.Errorf("%s (the managers have not confirmed that the tasks stayed up for %v)", current, current.stabilityPeriod)
 		}
 		return !current.isUnconfirmed && now.Sub(t.steadyAt) >= current.stabilityPeriod, nil
+	}
+	if current.retryError != nil && current.retryError.Duration >= progressTimeout {
+		return false, current.retryError
 	}
 	t.steadyAt = now
 	if !current.isBlocked {
