@@ -12,9 +12,9 @@ import (
 // accessController decides which keys have which rights (operators.go, access.go, proposals.go, grants.go).
 type accessController struct {
 	*clusterContext
-	operators    *keyring[*api.Operator]
+	operators    *operatorKeyring
 	nextExpiryMs *int64
-	joinTokens   *keyring[*api.JoinToken]
+	joinTokens   *tokenKeyring
 	retiredKeys  *table.Table[string, *statepb.RetiredKey]
 	proposals    *table.Table[string, *api.Proposal]
 	grants       *table.Table[string, *api.Grant]

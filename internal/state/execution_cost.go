@@ -18,7 +18,12 @@ func hasRevisionCost(command *api.Command) bool {
 	return len(command.Preconditions.GetStacks()) > 0 || slices.ContainsFunc(command.Operations, revisesStoredSpecs)
 }
 
-// hasScanCost reports whether maxScanCost applies to command. It holds whenever hasRevisionCost does.
+// isScanLimited reports whether maxScanCost applies to command at the cluster's feature level.
+func (s *State) isScanLimited(command *api.Command) bool {
+	return hasScanCost(command) || slices.ContainsFunc(command.Operations, s.scansAtLevel5) || slices.ContainsFunc(command.Operations, s.getRules().isMeasured)
+}
+
+// hasScanCost reports whether maxScanCost applies to command at every level from 4. It holds whenever hasRevisionCost does.
 func hasScanCost(command *api.Command) bool {
 	expected := command.Preconditions
 	return len(expected.GetStacks())+len(expected.GetSecrets())+len(expected.GetOperators())+len(expected.GetWorkers()) > 0 ||

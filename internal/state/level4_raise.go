@@ -10,6 +10,10 @@ import (
 
 // raiseToLevel raises s to level, which may be its current one, or returns an error and changes nothing.
 func (s *State) raiseToLevel(request *request, level uint32) error {
+	if level == s.membership.FeatureLevel && !s.IsBelowLevel6() {
+		// The migrations read all workers and services.
+		return nil
+	}
 	if level >= 5 && s.IsBelowLevel5() {
 		// The raise to level 5 is released, so only the plan, and with it the client, refuses that.
 		if obstacle := s.orchestrator.ExplainRestoreGrace(); level >= 6 && obstacle != "" {

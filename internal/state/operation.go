@@ -74,6 +74,9 @@ type operationDefinition[M any] struct {
 	authorize func(authority, M) error
 	// checkPrecondition rejects the operation in a state of the cluster that does not allow it.
 	checkPrecondition func(*State, *request) error
+	// measureCost returns the scan cost that apply does not add itself. From feature level 6 it is charged, whatever apply
+	// returns, and maxScanCost applies to the operation. See operation_costs.go.
+	measureCost func(*State, M) int
 	// apply validates the message and then writes its changes. If it returns an error, it has changed nothing.
 	apply func(*State, *request, M) error
 	// summarize returns the message of the event: the argument that matters most to an audit.
@@ -100,6 +103,8 @@ const (
 	flagProducesSpecs
 	// flagScansState means that the cost depends on other stored state, so that maxScanCost applies.
 	flagScansState
+	// flagExceedsScanLimit lets a command hold the operation beyond maxScanCost, because clients cannot divide their batches by that cost.
+	flagExceedsScanLimit
 )
 
 // defineOperation fills in the defaults of typed, and converts it to a definition that takes the api.Operation from
@@ -117,9 +122,13 @@ func defineOperation[T any](getMessage func(*api.Operation) *T, typed operationD
 	if typed.summarize == nil {
 		typed.summarize = func(*T) string { return "" }
 	}
+	var measureCost func(*State, *api.Operation) int
+	if typed.measureCost != nil {
+		measureCost = func(s *State, operation *api.Operation) int { return typed.measureCost(s, getMessage(operation)) }
+	}
 	return operationDefinition[*api.Operation]{
 		action: typed.action, featureLevel: typed.featureLevel, role: typed.role, class: typed.class, flags: typed.flags,
-		checkPrecondition: typed.checkPrecondition, captureFields: typed.captureFields,
+		checkPrecondition: typed.checkPrecondition, captureFields: typed.captureFields, measureCost: measureCost,
 
 		matches:   func(operation *api.Operation) bool { return getMessage(operation) != nil },
 		getTarget: func(operation *api.Operation) string { return typed.getTarget(getMessage(operation)) },
@@ -184,7 +193,10 @@ func (s *State) applyOperation(request *request, operation *api.Operation) error
 	}
 	// The event precedes those that apply adds.
 	request.events = append(request.events, queuedEvent{definition.class, event})
-	if err := definition.apply(s, request, operation); err != nil {
+	// The cost of an approval is added last, so that it rejects none of the proposal's changes.
+	measuredCost := s.getRules().measureOperation(definition, operation)
+	err := definition.apply(s, request, operation)
+	if request.scanCost += measuredCost; err != nil {
 		request.events = request.events[:eventIndex]
 		return err
 	}
@@ -228,7 +240,10 @@ func (s *State) admitOperation(request *request, definition *operationDefinition
 
 // checkScanCost rejects an operation that would read more state, if the earlier ones of request have exceeded maxScanCost.
 func (s currentRules) checkScanCost(request *request, operation *api.Operation) error {
-	if request.scanCost > maxScanCost && (request.operationIndex > 0 || request.isApproved) && (scansState(operation) || s.getRules().isChargedRemoval(operation)) {
+	if request.scanCost <= maxScanCost || request.operationIndex == 0 && !request.isApproved || findDefinition(operation).flags&flagExceedsScanLimit != 0 {
+		return nil
+	}
+	if scansState(operation) || s.getRules().isChargedRemoval(operation) || s.getRules().isMeasured(operation) {
 		return rejection.New(api.ResultCode_RESULT_CODE_QUOTA_EXCEEDED,
 			"the command has read more than %d volume claims or KiB of stored state: send the remaining operations in separate commands", maxScanCost)
 	}

@@ -110,8 +110,9 @@ func defineServiceOperations() []operationDefinition[*api.Operation] {
 		}),
 		defineOperation((*api.Operation).GetGrantLogAccess, operationDefinition[*api.GrantLogAccess]{
 			action: "service.logs", featureLevel: 1, role: roleDeployer, class: eventClassWorkload,
-			getTarget: (*api.GrantLogAccess).GetService,
-			apply:     (*State).grantLogAccess,
+			getTarget:   (*api.GrantLogAccess).GetService,
+			measureCost: measureKeyCheck[*api.GrantLogAccess],
+			apply:       (*State).grantLogAccess,
 		}),
 		defineExecOperation(),
 	}
@@ -121,7 +122,8 @@ func defineWorkerOperations() []operationDefinition[*api.Operation] {
 	return []operationDefinition[*api.Operation]{
 		defineOperation((*api.Operation).GetUpdateWorker, operationDefinition[*api.UpdateWorker]{
 			action: "worker.update", featureLevel: 1, role: roleAdmin, class: eventClassWorkload,
-			getTarget: (*api.UpdateWorker).GetName,
+			getTarget:   (*api.UpdateWorker).GetName,
+			measureCost: (*State).measureWorkerUpdate,
 			apply: func(s *State, r *request, update *api.UpdateWorker) error {
 				return s.orchestrator.UpdateWorker(r.command.ID, update)
 			},
@@ -136,12 +138,14 @@ func defineWorkerOperations() []operationDefinition[*api.Operation] {
 		defineOperation((*api.Operation).GetJoinWorker, operationDefinition[*api.JoinWorker]{
 			action: "worker.join", featureLevel: 1, role: roleJoinToken, class: eventClassWorkload,
 			getTarget:     func(join *api.JoinWorker) string { return join.GetSpec().GetName() },
+			measureCost:   measureProposalScan[*api.JoinWorker],
 			apply:         func(s *State, r *request, join *api.JoinWorker) error { return s.getAccess().joinWorker(r, join) },
 			captureFields: (*State).captureWorkerFields,
 		}),
 		defineOperation((*api.Operation).GetAddWorker, operationDefinition[*api.AddWorker]{
 			action: "worker.add", featureLevel: 1, role: roleAdmin, class: eventClassWorkload,
-			getTarget: func(add *api.AddWorker) string { return add.GetSpec().GetName() },
+			getTarget:   func(add *api.AddWorker) string { return add.GetSpec().GetName() },
+			measureCost: measureProposalScan[*api.AddWorker],
 			apply: func(s *State, r *request, add *api.AddWorker) error {
 				return s.getAccess().addWorker(r.command.ID, add.Spec)
 			},
@@ -190,8 +194,9 @@ func defineSecretOperations() []operationDefinition[*api.Operation] {
 			},
 		}),
 		defineOperation((*api.Operation).GetReshareSecret, operationDefinition[*api.ReshareSecret]{
-			action: "secret.reshare", featureLevel: 1, role: roleAdmin, class: eventClassRoutine,
-			getTarget: (*api.ReshareSecret).GetName,
+			action: "secret.reshare", featureLevel: 1, role: roleAdmin, class: eventClassRoutine, flags: flagExceedsScanLimit,
+			getTarget:   (*api.ReshareSecret).GetName,
+			measureCost: (*State).measureReshare,
 			apply: func(s *State, _ *request, reshare *api.ReshareSecret) error {
 				return s.getSecrets().reshareSecret(reshare)
 			},
@@ -203,7 +208,8 @@ func defineAccessOperations() []operationDefinition[*api.Operation] {
 	return []operationDefinition[*api.Operation]{
 		defineOperation((*api.Operation).GetAddOperator, operationDefinition[*api.Operator]{
 			action: "operator.add", featureLevel: 1, role: roleAdmin, class: eventClassAccess,
-			getTarget: (*api.Operator).GetName,
+			getTarget:   (*api.Operator).GetName,
+			measureCost: (*State).measureOperatorAddition,
 			apply: func(s *State, r *request, operator *api.Operator) error {
 				return s.changeOperator(r, operator.Name, func() error { return s.getAccess().addOperator(operator) })
 			},
@@ -236,7 +242,8 @@ func defineAccessOperations() []operationDefinition[*api.Operation] {
 		}),
 		defineOperation((*api.Operation).GetCreateJoinToken, operationDefinition[*api.JoinToken]{
 			action: "join-token.create", featureLevel: 1, role: roleAdmin, class: eventClassAccess,
-			getTarget: (*api.JoinToken).GetName,
+			getTarget:   (*api.JoinToken).GetName,
+			measureCost: (*State).measureTokenCreation,
 			apply: func(s *State, r *request, token *api.JoinToken) error {
 				return s.getAccess().createJoinToken(r, token)
 			},
@@ -254,6 +261,7 @@ func defineAccessOperations() []operationDefinition[*api.Operation] {
 		defineOperation((*api.Operation).GetUpdateGrant, operationDefinition[*api.UpdateGrant]{
 			action: "grant.update", featureLevel: 2, role: roleAdmin, class: eventClassAccess,
 			getTarget:     (*api.UpdateGrant).GetService,
+			measureCost:   (*State).measureGrantUpdate,
 			apply:         func(s *State, _ *request, update *api.UpdateGrant) error { return s.getAccess().updateGrant(update) },
 			captureFields: (*State).captureGrantFields,
 		}),
@@ -279,6 +287,7 @@ func defineProposalOperations() []operationDefinition[*api.Operation] {
 	return []operationDefinition[*api.Operation]{
 		defineOperation((*api.Operation).GetSetApprovalThreshold, operationDefinition[*api.SetApprovalThreshold]{
 			action: "cluster.approval-threshold", featureLevel: 2, role: roleAdmin, class: eventClassAccess,
+			measureCost: measureProposalListing[*api.SetApprovalThreshold],
 			apply: func(s *State, r *request, set *api.SetApprovalThreshold) error {
 				return s.getAccess().setApprovalThreshold(r, set.Threshold)
 			},
@@ -286,6 +295,7 @@ func defineProposalOperations() []operationDefinition[*api.Operation] {
 		}),
 		defineOperation((*api.Operation).GetCreateProposal, operationDefinition[*api.CreateProposal]{
 			action: "proposal.create", featureLevel: 2, role: roleAdmin, class: eventClassAccess, flags: flagScansState,
+			measureCost: measureProposalListing[*api.CreateProposal],
 			apply: func(s *State, r *request, create *api.CreateProposal) error {
 				return s.createProposal(r, create.Changes)
 			},
@@ -293,7 +303,8 @@ func defineProposalOperations() []operationDefinition[*api.Operation] {
 		}),
 		defineOperation((*api.Operation).GetApproveProposal, operationDefinition[*api.ApproveProposal]{
 			action: "proposal.approve", featureLevel: 2, role: roleAdmin, class: eventClassAccess, flags: flagScansState,
-			getTarget: func(approve *api.ApproveProposal) string { return formatID(approve.Id) },
+			getTarget:   func(approve *api.ApproveProposal) string { return formatID(approve.Id) },
+			measureCost: (*State).measureApproval,
 			apply: func(s *State, r *request, approve *api.ApproveProposal) error {
 				return s.approveProposal(r, approve.Id)
 			},
@@ -312,18 +323,21 @@ func defineClusterOperations() []operationDefinition[*api.Operation] {
 	return []operationDefinition[*api.Operation]{
 		defineOperation((*api.Operation).GetBeginReplacement, operationDefinition[*api.BeginReplacement]{
 			action: "replacement.begin", featureLevel: 1, role: roleAdmin, class: eventClassAccess,
-			getTarget: func(begin *api.BeginReplacement) string { return begin.GetNewcomer().GetName() },
-			apply:     func(s *State, _ *request, begin *api.BeginReplacement) error { return s.beginReplacement(begin) },
-			summarize: func(begin *api.BeginReplacement) string { return "replaces manager " + formatNumber(begin.Index) },
+			getTarget:   func(begin *api.BeginReplacement) string { return begin.GetNewcomer().GetName() },
+			measureCost: measureKeyCheck[*api.BeginReplacement],
+			apply:       func(s *State, _ *request, begin *api.BeginReplacement) error { return s.beginReplacement(begin) },
+			summarize:   func(begin *api.BeginReplacement) string { return "replaces manager " + formatNumber(begin.Index) },
 		}),
 		defineOperation((*api.Operation).GetStageManagerSet, operationDefinition[*api.StageManagerSet]{
 			action: "replacement.stage", featureLevel: 1, role: roleAdmin, class: eventClassAccess,
+			measureCost: (*State).measureStaging,
 			apply: func(s *State, r *request, stage *api.StageManagerSet) error {
 				return s.stageManagerSet(r, stage.Offers)
 			},
 		}),
 		defineOperation((*api.Operation).GetCompleteReplacement, operationDefinition[*api.CompleteReplacement]{
 			action: "replacement.complete", featureLevel: 1, role: roleAdmin, class: eventClassAccess,
+			measureCost: measureShareScan[*api.CompleteReplacement],
 			apply: func(s *State, _ *request, complete *api.CompleteReplacement) error {
 				return s.completeReplacement(complete.ManagerSetHash)
 			},
@@ -333,10 +347,12 @@ func defineClusterOperations() []operationDefinition[*api.Operation] {
 		}),
 		defineOperation((*api.Operation).GetCancelReplacement, operationDefinition[*api.CancelReplacement]{
 			action: "replacement.cancel", featureLevel: 1, role: roleAdmin, class: eventClassAccess,
-			apply: func(s *State, _ *request, _ *api.CancelReplacement) error { return s.cancelReplacement() },
+			measureCost: measureShareScan[*api.CancelReplacement],
+			apply:       func(s *State, _ *request, _ *api.CancelReplacement) error { return s.cancelReplacement() },
 		}),
 		defineOperation((*api.Operation).GetUpdateNetwork, operationDefinition[*api.UpdateNetwork]{
 			action: "network.update", featureLevel: 3, role: roleAdmin, class: eventClassAccess,
+			measureCost: (*State).measureNetworkUpdate,
 			apply: func(s *State, _ *request, update *api.UpdateNetwork) error {
 				return s.orchestrator.UpdateNetwork(update)
 			},

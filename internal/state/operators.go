@@ -121,9 +121,9 @@ func (c accessController) deleteOperator(operator *api.Operator) {
 func (c accessController) checkDispensable(operator *api.Operator) error {
 	const conflict = api.ResultCode_RESULT_CODE_CONFLICT
 	switch threshold := c.getApprovalThreshold(); {
-	case !isPermanentAdministrator(operator) || len(c.operators.listMatching(isPermanentAdministrator)) > threshold:
+	case !isPermanentAdministrator(operator) || c.operators.permanentAdministratorCount > threshold:
 		return nil
-	case len(c.operators.listMatching(isAdministrator)) == 1:
+	case c.operators.administratorCount == 1:
 		return rejection.New(conflict, "operator %q is the last admin: add another admin first", operator.Name)
 	default:
 		return rejection.New(conflict, "without operator %q, fewer admins than the approval threshold of %d would be active and have no expiry: add another admin first",
@@ -138,7 +138,7 @@ func (c accessController) removeOperator(request *request, name string) error {
 	}
 	if err == nil {
 		c.deleteOperator(operator)
-		for _, token := range c.joinTokens.listMatching(func(token *api.JoinToken) bool { return token.Creator == name }) {
+		for _, token := range c.joinTokens.listCreatedBy(name) {
 			c.discardJoinToken(request, token, stable.Sprintf("its creator %q has been removed", name))
 		}
 	}

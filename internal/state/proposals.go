@@ -37,7 +37,7 @@ func (c accessController) setApprovalThreshold(request *request, threshold uint3
 	if threshold == 0 {
 		return errors.New("the approval threshold is 0, expected at least 1")
 	}
-	if count := len(c.operators.listMatching(isPermanentAdministrator)); uint64(threshold) > uint64(count) {
+	if count := c.operators.permanentAdministratorCount; uint64(threshold) > uint64(count) {
 		return rejection.New(api.ResultCode_RESULT_CODE_CONFLICT,
 			"an approval threshold of %d needs as many active admins without an expiry, and the cluster has %d", threshold, count)
 	}

@@ -36,6 +36,9 @@ type rules interface {
 	describeEffects(request *request, result *api.Result)
 	chargeExecution(request *request, effects *Effects)
 	checkScanCost(request *request, operation *api.Operation) error
+	measureOperation(definition *operationDefinition[*api.Operation], operation *api.Operation) int
+	isMeasured(operation *api.Operation) bool
+	awaitsByteBudget(command *Command) bool
 	isChargedRemoval(operation *api.Operation) bool
 	chargeWorkerRemoval(r *request, err error) error
 	finishCommands(parent *State, commands []*Command)

@@ -173,7 +173,7 @@ func Restore(trust *certificate.Trust, backup io.Reader) (*State, error) {
 	}
 	s := old.fork()
 	s.header.Height = 0
-	s.joinTokens, s.sessions, s.witnesses = keyring[*api.JoinToken]{}, sessionStore{}, witnessStore{}
+	s.joinTokens, s.sessions, s.witnesses = tokenKeyring{}, sessionStore{}, witnessStore{}
 	s.proposals = table.Table[string, *api.Proposal]{}
 	s.getSecrets().retainShares(certificate.Hash{})
 	s.retireManagerKeys(s.membership.Managers, &statepb.RetiredKey{Epoch: s.managers.Epoch()})

@@ -37,12 +37,12 @@ type State struct {
 	clusterContext
 	retiredKeys table.Table[string, *statepb.RetiredKey]
 
-	operators keyring[*api.Operator]
+	operators operatorKeyring
 	// No operator expires before nextExpiryMs, which only saves work.
 	nextExpiryMs int64
 	// proposals is keyed by ID.
 	proposals  table.Table[string, *api.Proposal]
-	joinTokens keyring[*api.JoinToken]
+	joinTokens tokenKeyring
 	grants     table.Table[string, *api.Grant]
 	// logReaders is keyed by operator key. It is empty below feature level 5.
 	logReaders table.Table[string, *statepb.LogReader]

@@ -128,7 +128,26 @@ func (st *Store) ReleasePreviousRange() {
 
 // releaseAddress follows the deletion of t from its worker.
 func (st *Store) releaseAddress(t *Task) {
-	if st.Network.GetHasPreviousAddressRange() && st.isInPreviousRange(t) && st.findTaskInPreviousRange(st.GetWorkerOf(t.ID)) == nil {
+	if !st.Network.GetHasPreviousAddressRange() || !st.isInPreviousRange(t) {
+		return
+	}
+	if isInUse, _ := st.SearchPreviousRange(GetWorkerIndex(t.ID)); !isInUse {
 		st.ReleasePreviousRange()
 	}
+}
+
+// SearchPreviousRange reports whether the worker with startIndex or any container worker has a task in the previous address range,
+// and how many other indexes it has read. It searches outwards from startIndex.
+// If each of N workers starts a search once it has lost its last such task, all searches together thus read O(N log N) indexes.
+func (st *Store) SearchPreviousRange(startIndex uint32) (isInUse bool, readCount int) {
+	workers, _ := st.WorkerSets.ByTerm.Get(spec.ContainerTerm)
+	usesRange := func(index uint32) bool {
+		readCount++
+		return workers.Has(index) && st.findTaskInPreviousRange(st.Workers.Get(index)) != nil
+	}
+	isInUse = st.findTaskInPreviousRange(st.Workers.Get(startIndex)) != nil
+	for distance := uint32(1); !isInUse && (distance <= startIndex || startIndex+distance < st.CountWorkerIndexes()); distance++ {
+		isInUse = distance <= startIndex && usesRange(startIndex-distance) || usesRange(startIndex+distance)
+	}
+	return isInUse, readCount
 }
