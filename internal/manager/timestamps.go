@@ -30,8 +30,8 @@ func (m *Manager) signPendingCommands(parent *state.State, view uint64) *statepb
 }
 
 func (m *Manager) receiveTimestamp(from int, signed *statepb.CommandTimestamp) error {
-	if int(signed.Signer) != from {
-		return fmt.Errorf("timestamp names signer %d", signed.Signer)
+	if int(signed.Signer) != from || signed.LeafCount != 0 {
+		return fmt.Errorf("timestamp has signer %d and leaf_count %d, expected its sender and no omitted IDs", signed.Signer, signed.LeafCount)
 	}
 	managers := m.replica.GetStatus().Trust.Current()
 	err := timestamp.Verify(managers, signed)

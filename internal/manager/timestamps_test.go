@@ -13,7 +13,6 @@ import (
 	"github.com/quorate/quorate/internal/manager/managertest"
 	"github.com/quorate/quorate/internal/manager/timestamp"
 	"github.com/quorate/quorate/internal/state"
-	"github.com/quorate/quorate/internal/verify/knownissue"
 	"github.com/quorate/quorate/internal/wire/statepb"
 	"github.com/quorate/quorate/internal/wire/validity"
 )
@@ -202,5 +201,20 @@ func TestPaddedTimestampsDoNotEnlargeABlock(t *testing.T) {
 	payload := &statepb.Payload{}
 	require.NoError(t, payload.UnmarshalVT(fixture.leader.BuildPayload(&blockState{state: fixture.State})))
 	timestampBytes := (&statepb.Payload{Timestamps: payload.Timestamps}).SizeVT()
-	knownissue.ExpectFailure(t, "HALT-131", lo.Validate(timestampBytes < 1000, "%d commands have %d bytes of timestamps", len(commands), timestampBytes))
+	require.Less(t, timestampBytes, 1000, "bytes of timestamps for %d commands", len(commands))
+}
+
+// The leader proposes before the timestamp of an honest follower arrives.
+func TestLeaderOmitsTheUnusedIDsOfItsOnlyTimestamp(t *testing.T) {
+	fixture := newTimestampFixture(t)
+	command := fixture.SignCommand(1, &api.Command{Sequence: 1})
+	fixture.leader.pool.Add([]*state.Command{command}, nil, time.Now())
+	padded := lo.Times(validity.MaxTimestampCommands, func(index int) certificate.Hash { return certificate.Hash{byte(index)} })
+	padded[40] = command.ID
+	fixture.leader.pool.AddTimestamp(1, newTimestampSigner(fixture.Chain, 3).SignCommands(1, padded))
+	require.Len(t, fixture.proposeCommands(), 1)
+	payload := &statepb.Payload{}
+	require.NoError(t, payload.UnmarshalVT(fixture.leader.BuildPayload(&blockState{state: fixture.State})))
+	require.Less(t, payload.Timestamps[0].SizeVT(), 320)
+	require.ErrorContains(t, fixture.leader.receiveTimestamp(3, payload.Timestamps[0]), "no omitted IDs")
 }

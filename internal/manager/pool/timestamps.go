@@ -1,7 +1,9 @@
 package pool
 
 import (
+	"cmp"
 	"maps"
+	"slices"
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
@@ -38,7 +40,7 @@ func selectEarliest(known, added peerTimestamp) peerTimestamp {
 }
 
 type timestampState struct {
-	// received holds each peer's timestamps for commands that had not arrived.
+	// received holds each peer's last timestamp for each recent command, which may not have arrived.
 	received [certificate.ManagerCount]recentIDs[peerTimestamp]
 	// expiring holds the entries that needed a timestamp when they arrived. unsent holds those of them for which the leader
 	// of view has been sent none, and is nil before the first view.
@@ -77,9 +79,8 @@ func (p *Pool) AddTimestamp(epoch uint64, signed *statepb.CommandTimestamp) {
 	for id := range timestamp.ListCommands(signed) {
 		if pending := p.entries[id]; pending != nil {
 			pending.peerTimestamp = selectEarliest(pending.peerTimestamp, added)
-		} else {
-			p.timestamps.received[signed.Signer].setValue(id, added)
 		}
+		p.timestamps.received[signed.Signer].setValue(id, added)
 	}
 }
 
@@ -131,7 +132,31 @@ func (p *Pool) ListTimestamps(
 		}
 		timestamps = append(timestamps, found.signed)
 	}
-	return commands[:len(timestamps)], timestamps
+	commands = commands[:len(timestamps)]
+	p.selectSharedTimestamps(parent, commands, timestamps)
+	return commands, timestamps
+}
+
+// selectSharedTimestamps replaces each non-nil element of timestamps by the usable one that covers the most of commands, and
+// then by the smallest. The signer chooses the clock and the IDs, so the earliest one may be backdated and padded.
+func (p *Pool) selectSharedTimestamps(parent *state.State, commands []*state.Command, timestamps []*statepb.CommandTimestamp) {
+	candidates, coveredCounts := map[int][]*statepb.CommandTimestamp{}, map[*statepb.CommandTimestamp]int{}
+	for index, command := range commands {
+		if timestamps[index] == nil {
+			continue
+		}
+		for peer := range p.timestamps.received {
+			if received := p.timestamps.received[peer].getValue(command.ID); !received.isMissing(parent, command) {
+				candidates[index] = append(candidates[index], received.signed)
+				coveredCounts[received.signed]++
+			}
+		}
+	}
+	for index, usable := range candidates {
+		timestamps[index] = slices.MinFunc(usable, func(first, second *statepb.CommandTimestamp) int {
+			return cmp.Or(coveredCounts[second]-coveredCounts[first], len(first.CommandIds)-len(second.CommandIds))
+		})
+	}
 }
 
 // GetClockMs returns the time of the clock of SetClock.

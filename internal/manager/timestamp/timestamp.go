@@ -27,7 +27,7 @@ type Signer struct {
 	Key      *certificate.PrivateKey
 }
 
-// SignCommands returns the timestamp of at most validity.MaxTimestampCommands ids.
+// SignCommands returns the timestamp of 1 to validity.MaxTimestampCommands ids.
 func (s Signer) SignCommands(clockMs int64, ids []certificate.Hash) *statepb.CommandTimestamp {
 	signed := &statepb.CommandTimestamp{Signer: uint32(s.Index), ClockMs: clockMs}
 	for _, id := range ids {
@@ -38,13 +38,18 @@ func (s Signer) SignCommands(clockMs int64, ids []certificate.Hash) *statepb.Com
 }
 
 func encodeStatement(signed *statepb.CommandTimestamp) []byte {
-	return append(binary.BigEndian.AppendUint64(nil, uint64(signed.ClockMs)), signed.CommandIds...)
+	root := computeRoot(signed)
+	return append(binary.BigEndian.AppendUint64(nil, uint64(signed.ClockMs)), root[:]...)
 }
 
 func checkShape(signed *statepb.CommandTimestamp) error {
 	if size := len(signed.CommandIds); signed.Signer >= certificate.ManagerCount || size%idBytes != 0 || size > validity.MaxTimestampCommands*idBytes {
 		return fmt.Errorf("timestamp has signer %d and %d bytes of command_ids, expected a manager's index and up to %d IDs",
 			signed.Signer, size, validity.MaxTimestampCommands)
+	}
+	if signed.LeafCount > validity.MaxTimestampCommands || !hasValidLayout(signed) {
+		return fmt.Errorf("timestamp has leaf_count %d and listed_mask %#x, which do not match %d bytes of command_ids and %d of omitted_hashes",
+			signed.LeafCount, signed.ListedMask, len(signed.CommandIds), len(signed.OmittedHashes))
 	}
 	return nil
 }
@@ -60,7 +65,10 @@ func Verify(managers *certificate.Managers, signed *statepb.CommandTimestamp) er
 
 // Trim drops the unknown fields of signed, which no signature covers.
 func Trim(signed *statepb.CommandTimestamp) *statepb.CommandTimestamp {
-	return &statepb.CommandTimestamp{Signer: signed.Signer, ClockMs: signed.ClockMs, CommandIds: signed.CommandIds, Signature: signed.Signature}
+	return &statepb.CommandTimestamp{
+		Signer: signed.Signer, ClockMs: signed.ClockMs, CommandIds: signed.CommandIds, Signature: signed.Signature,
+		LeafCount: signed.LeafCount, ListedMask: signed.ListedMask, OmittedHashes: signed.OmittedHashes,
+	}
 }
 
 // ListCommands iterates over the IDs of the well-formed timestamp signed.
@@ -122,8 +130,21 @@ func CheckCoverage(parent *state.State, commands []*state.Command, timestamps []
 	return nil
 }
 
+// addPeerTimestamp adds the signer of complete, which lists all of its IDs, to each command for which it is timely and the first.
+// It returns the timestamp that lists only those.
+func (c coverage) addPeerTimestamp(complete *statepb.CommandTimestamp) *statepb.CommandTimestamp {
+	keptMask, leafIndex := uint64(0), 0
+	for id := range ListCommands(complete) {
+		if covered := c[id]; covered != nil && covered.signerMask == 0 && covered.deadlineAtMs > complete.ClockMs {
+			covered.signerMask, keptMask = 1<<complete.Signer, keptMask|1<<leafIndex
+		}
+		leafIndex++
+	}
+	return omitCommands(complete, keptMask)
+}
+
 // CoverCommands returns the timestamps of a leader's block with commands on parent. peerTimestamps has a timely one of another
-// manager for each command that needs it, and otherwise nil. clockMs is before the expiry of each command.
+// manager, with all of its IDs, for each command that needs it, and otherwise nil. clockMs is before the expiry of each command.
 func (s Signer) CoverCommands(parent *state.State, commands []*state.Command, peerTimestamps []*statepb.CommandTimestamp, clockMs int64) (timestamps []*statepb.CommandTimestamp) {
 	required := newCoverage(parent, commands)
 	var ids []certificate.Hash
@@ -132,8 +153,8 @@ func (s Signer) CoverCommands(parent *state.State, commands []*state.Command, pe
 		if covered == nil {
 			continue
 		}
-		if ids = append(ids, command.ID); covered.signerMask == 0 && required.addTimestamp(peerTimestamps[index]) {
-			timestamps = append(timestamps, peerTimestamps[index])
+		if ids = append(ids, command.ID); covered.signerMask == 0 {
+			timestamps = append(timestamps, required.addPeerTimestamp(peerTimestamps[index]))
 		}
 	}
 	for chunk := range slices.Chunk(ids, validity.MaxTimestampCommands) {

@@ -15,6 +15,12 @@ var outageBugs = []plantedBug{
 		test:        "internal/manager TestCommandOfAnExpiringKeyNeedsTimelyTimestampsOfTwoManagers",
 	},
 	{
+		name: "the signature of a timestamp covers no IDs", file: "internal/manager/timestamp/timestamp.go",
+		original:    "root[:]...)",
+		replacement: "root[:0]...)",
+		test:        "internal/manager/timestamp TestChangedTimestampIsRejected",
+	},
+	{
 		name: "a block's timestamps are not verified", file: "internal/manager/payload.go",
 		original:    "verifyTimestamps(managers, payload.Timestamps)",
 		replacement: "nil",

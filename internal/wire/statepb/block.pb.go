@@ -90,8 +90,14 @@ type CommandTimestamp struct {
 	Signer  uint32                 `protobuf:"varint,1,opt,name=signer,proto3" json:"signer,omitempty"`
 	ClockMs int64                  `protobuf:"varint,2,opt,name=clock_ms,json=clockMs,proto3" json:"clock_ms,omitempty"`
 	// The IDs of the commands, concatenated.
-	CommandIds    []byte `protobuf:"bytes,3,opt,name=command_ids,json=commandIds,proto3" json:"command_ids,omitempty"`
-	Signature     []byte `protobuf:"bytes,4,opt,name=signature,proto3" json:"signature,omitempty"`
+	CommandIds []byte `protobuf:"bytes,3,opt,name=command_ids,json=commandIds,proto3" json:"command_ids,omitempty"`
+	// Covers clock_ms and the Merkle root of all IDs.
+	Signature []byte `protobuf:"bytes,4,opt,name=signature,proto3" json:"signature,omitempty"`
+	// The other fields are set if a leader has omitted IDs. leaf_count is the number of all IDs, and listed_mask has a bit for
+	// each of command_ids. omitted_hashes has the roots of the largest subtrees without those, concatenated from left to right.
+	LeafCount     uint32 `protobuf:"varint,5,opt,name=leaf_count,json=leafCount,proto3" json:"leaf_count,omitempty"`
+	ListedMask    uint64 `protobuf:"varint,6,opt,name=listed_mask,json=listedMask,proto3" json:"listed_mask,omitempty"`
+	OmittedHashes []byte `protobuf:"bytes,7,opt,name=omitted_hashes,json=omittedHashes,proto3" json:"omitted_hashes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -150,6 +156,27 @@ func (x *CommandTimestamp) GetCommandIds() []byte {
 func (x *CommandTimestamp) GetSignature() []byte {
 	if x != nil {
 		return x.Signature
+	}
+	return nil
+}
+
+func (x *CommandTimestamp) GetLeafCount() uint32 {
+	if x != nil {
+		return x.LeafCount
+	}
+	return 0
+}
+
+func (x *CommandTimestamp) GetListedMask() uint64 {
+	if x != nil {
+		return x.ListedMask
+	}
+	return 0
+}
+
+func (x *CommandTimestamp) GetOmittedHashes() []byte {
+	if x != nil {
+		return x.OmittedHashes
 	}
 	return nil
 }
@@ -730,13 +757,18 @@ const file_internal_wire_statepb_block_proto_rawDesc = "" +
 	"\bcommands\x18\x02 \x03(\v2\x19.quorate.v1.SignedCommandR\bcommands\x12<\n" +
 	"\n" +
 	"timestamps\x18\x03 \x03(\v2\x1c.quorate.v1.CommandTimestampR\n" +
-	"timestamps\"\x84\x01\n" +
+	"timestamps\"\xeb\x01\n" +
 	"\x10CommandTimestamp\x12\x16\n" +
 	"\x06signer\x18\x01 \x01(\rR\x06signer\x12\x19\n" +
 	"\bclock_ms\x18\x02 \x01(\x03R\aclockMs\x12\x1f\n" +
 	"\vcommand_ids\x18\x03 \x01(\fR\n" +
 	"commandIds\x12\x1c\n" +
-	"\tsignature\x18\x04 \x01(\fR\tsignature\"\\\n" +
+	"\tsignature\x18\x04 \x01(\fR\tsignature\x12\x1d\n" +
+	"\n" +
+	"leaf_count\x18\x05 \x01(\rR\tleafCount\x12\x1f\n" +
+	"\vlisted_mask\x18\x06 \x01(\x04R\n" +
+	"listedMask\x12%\n" +
+	"\x0eomitted_hashes\x18\a \x01(\fR\romittedHashes\"\\\n" +
 	"\fSignedReport\x12\x16\n" +
 	"\x06signer\x18\x01 \x01(\rR\x06signer\x12\x16\n" +
 	"\x06report\x18\x02 \x01(\fR\x06report\x12\x1c\n" +

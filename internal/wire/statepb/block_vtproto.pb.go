@@ -65,6 +65,8 @@ func (m *CommandTimestamp) CloneVT() *CommandTimestamp {
 	r := new(CommandTimestamp)
 	r.Signer = m.Signer
 	r.ClockMs = m.ClockMs
+	r.LeafCount = m.LeafCount
+	r.ListedMask = m.ListedMask
 	if rhs := m.CommandIds; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -74,6 +76,11 @@ func (m *CommandTimestamp) CloneVT() *CommandTimestamp {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
 		r.Signature = tmpBytes
+	}
+	if rhs := m.OmittedHashes; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.OmittedHashes = tmpBytes
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -372,6 +379,15 @@ func (this *CommandTimestamp) EqualVT(that *CommandTimestamp) bool {
 		return false
 	}
 	if string(this.Signature) != string(that.Signature) {
+		return false
+	}
+	if this.LeafCount != that.LeafCount {
+		return false
+	}
+	if this.ListedMask != that.ListedMask {
+		return false
+	}
+	if string(this.OmittedHashes) != string(that.OmittedHashes) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -792,6 +808,23 @@ func (m *CommandTimestamp) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.OmittedHashes) > 0 {
+		i -= len(m.OmittedHashes)
+		copy(dAtA[i:], m.OmittedHashes)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.OmittedHashes)))
+		i--
+		dAtA[i] = 0x3a
+	}
+	if m.ListedMask != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ListedMask))
+		i--
+		dAtA[i] = 0x30
+	}
+	if m.LeafCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LeafCount))
+		i--
+		dAtA[i] = 0x28
 	}
 	if len(m.Signature) > 0 {
 		i -= len(m.Signature)
@@ -1453,6 +1486,16 @@ func (m *CommandTimestamp) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.LeafCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LeafCount))
+	}
+	if m.ListedMask != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ListedMask))
+	}
+	l = len(m.OmittedHashes)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1969,6 +2012,78 @@ func (m *CommandTimestamp) UnmarshalVT(dAtA []byte) error {
 			m.Signature = append(m.Signature[:0], dAtA[iNdEx:postIndex]...)
 			if m.Signature == nil {
 				m.Signature = []byte{}
+			}
+			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LeafCount", wireType)
+			}
+			m.LeafCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LeafCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ListedMask", wireType)
+			}
+			m.ListedMask = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ListedMask |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 7:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OmittedHashes", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.OmittedHashes = append(m.OmittedHashes[:0], dAtA[iNdEx:postIndex]...)
+			if m.OmittedHashes == nil {
+				m.OmittedHashes = []byte{}
 			}
 			iNdEx = postIndex
 		default:
