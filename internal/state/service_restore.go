@@ -11,14 +11,42 @@ import (
 	"github.com/quorate/quorate/internal/wire/statepb"
 )
 
-// selectRestoredSpec returns the spec for the tombstone of service. A restore adds all replicas at once and has no revision to roll
-// back to, so that is the spec of a replica that service would add now, unless all replicas run the newest.
-// If it is not the newest, unfinishedRevision is the number of that.
-func selectRestoredSpec(st *store.Store, service *store.Service) (_ *api.ServiceSpec, unfinishedRevision uint64) {
-	newest, working := service.Config.Spec, service.GetNewSlotRevision(st).Spec
+// isNewestRevisionProven reports whether every replica of service is ready with its newest revision, or whether the update to that
+// has reached all replicas and made one ready. The target of a rollback has succeeded before.
+func isNewestRevisionProven(st *store.Store, service *store.Service) bool {
+	r, slotCount := &service.Rollout, service.Slots.Len()
+	if r.IsRollingBack() || r.IsActive() && r.Canaries == 0 && r.Stage == store.StageMonitoring && r.HasReadyTask {
+		return true
+	}
+	// A task spec has no placement rules, so only the slots show whether a task has been placed by the newest ones.
 	_, runningCount := st.CountTasksOf(service, service.Config.ParsedRevision)
-	isRunByAll := runningCount > 0 && runningCount >= service.Slots.Len()
-	if working == newest || isRunByAll || newest.GetJob() || working.GetJob() || !store.ReplacesTasks(working, newest) {
+	lowestKey, _ := service.RevisedSlots.Min()
+	hasRevisedAll := service.RevisedSlots.Len() == slotCount && lowestKey >= service.GetFirstCurrentKey()
+	return runningCount > 0 && runningCount >= slotCount && hasRevisedAll && service.UnsteadySlots.Len() == 0
+}
+
+// findWorkingRevision returns the newest revision of service that is known to work, or else its newest.
+func findWorkingRevision(st *store.Store, service *store.Service) *store.ParsedRevision {
+	config := service.Config
+	if len(config.Retained) == 0 || isNewestRevisionProven(st, service) {
+		return config.ParsedRevision
+	}
+	if service.FindRetainedFallback(st) != nil || service.Rollout.Canaries != 0 {
+		return service.GetCanaryBaseline(st)
+	}
+	for _, earlier := range config.Retained {
+		if _, runningCount := st.CountTasksOf(service, earlier); runningCount > 0 {
+			return earlier
+		}
+	}
+	return config.ParsedRevision
+}
+
+// selectRestoredSpec returns the spec for the tombstone of service. A restore adds all replicas at once and has no revision to roll
+// back to, so that is the spec of its working revision. If it is not the newest, unfinishedRevision is the number of that.
+func selectRestoredSpec(st *store.Store, service *store.Service) (_ *api.ServiceSpec, unfinishedRevision uint64) {
+	newest, working := service.Config.Spec, findWorkingRevision(st, service).Spec
+	if working == newest || newest.GetJob() || working.GetJob() || !store.ReplacesTasks(working, newest) {
 		return newest, 0
 	}
 	working = working.CloneVT()

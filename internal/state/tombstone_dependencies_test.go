@@ -69,6 +69,43 @@ func TestRestoreNamesAnUnfinishedUpdateAndReturnsTheRevisionBeforeIt(t *testing.
 	}
 }
 
+// LOSS-147: no task of these updates has become ready, while the earlier ones may still serve.
+func TestRestoreNamesAnUpdateThatNoReadyTaskHasRun(t *testing.T) {
+	addConstraint := func(spec *api.ServiceSpec) { spec.Placement.Constraints = []string{"node.labels.disk==ssd"} }
+	changeImage := func(spec *api.ServiceSpec) { spec.Task.Image = "v2" }
+	for name, test := range map[string]struct {
+		maxPerWorker, parallelism uint32
+		change                    func(*api.ServiceSpec)
+	}{
+		"constraint":             {0, 1, addConstraint},
+		"constraint all at once": {0, 0, addConstraint},
+		"pending replica":        {1, 1, changeImage},
+		"all at once":            {0, 0, changeImage},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c, deploy := newCluster(t), buildDeploy("team-app", 3)
+			spec := deploy.GetDeployService().Spec
+			spec.Placement = &api.Placement{MaxReplicasPerWorker: test.maxPerWorker}
+			spec.Update = &api.UpdatePolicy{Parallelism: &test.parallelism, StartFirst: test.maxPerWorker == 0, MonitorMs: new(uint32(1))}
+			c.applyOperations(buildAddWorker("w0"), buildAddWorker("w1"), deploy)
+			c.settleTasks()
+			c.jumpTime(11_000)
+			c.settleTasks()
+			working := c.getService("team-app").Spec
+			test.change(spec)
+			c.applyOperations(deploy)
+			for range 4 {
+				c.jumpTime(1000)
+			}
+			require.Equal(t, api.RolloutState_ROLLOUT_STATE_UPDATING, c.getService("team-app").RolloutState)
+			c.applyOperations(buildRemoveService("team-app"))
+			c.settleTasks()
+			c.requireLoss("team-app", "unfinished update to revision 2")
+			require.True(t, working.EqualVT(c.getService("team-app").Spec), "the restored spec is %v", c.getService("team-app").Spec)
+		})
+	}
+}
+
 func TestRestoreOfAStoppedServiceNamesARemovedVolume(t *testing.T) {
 	for source, removal := range map[string]*api.RemoveVolume{
 		"data":               {Volume: "data"},
