@@ -75,13 +75,11 @@ func NewMirror(workerKey certificate.PublicKey) *Mirror {
 }
 
 // Subscribe replaces the selections, and reports whether that has dropped a copy. mark is the position of the worker's
-// assignment. A new selection accepts nothing older than mark, or than any copy that the mirror has held.
+// assignment. A new selection accepts nothing older than mark, or than any copy that the mirror has held. Only requests are
+// limited, because a task that loses the copy of a network loses its traffic there.
 func (m *Mirror) Subscribe(selections []directory.Selection, mark guard.Position) (hasChanged bool) {
 	if m.newest.IsBefore(mark) {
 		m.newest = mark
-	}
-	if len(selections) > directory.MaxQueries {
-		selections = OrderFairly(selections, nil)[:directory.MaxQueries]
 	}
 	for _, selection := range selections {
 		held := m.subscriptions[selection]

@@ -2,12 +2,14 @@ package discovery
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/wire/directory"
+	"github.com/quorate/quorate/internal/wire/workerpb"
 	"github.com/quorate/quorate/internal/worker/guard"
 )
 
@@ -58,9 +60,15 @@ func TestNetworksOfOneTenantDoNotDisplaceTheSubscriptionsOfAnother(t *testing.T)
 	others := []directory.Selection{{Scope: directory.RoutesScope}, {Scope: "team-b"}, {Scope: "team-b", Name: "db"}, {Scope: "team-b2"}}
 	mirror := NewMirror(certificate.PublicKey{})
 	mirror.Subscribe(append(selections, others...), guard.Position{})
-	require.Equal(t, directory.MaxQueries, len(mirror.subscriptions))
-	for _, selection := range others {
+	// NET-120: the tasks of team-a need their networks too.
+	for _, selection := range append(selections, others...) {
 		require.NotNil(t, mirror.subscriptions[selection], "%v", selection)
+	}
+	queries := mirror.CreateRequest().Queries
+	require.LessOrEqual(t, len(queries), maxRequestQueries)
+	for _, selection := range others {
+		isSelected := func(query *workerpb.DirectoryQuery) bool { return query.Scope == selection.Scope && query.Name == selection.Name }
+		require.True(t, slices.ContainsFunc(queries, isSelected), "the request lacks %v", selection)
 	}
 }
 
