@@ -6,6 +6,7 @@ import (
 	"net/netip"
 	"sync"
 
+	"github.com/samber/lo"
 	"github.com/vishvananda/netlink"
 	"github.com/vishvananda/netlink/nl"
 	"golang.org/x/sys/unix"
@@ -54,8 +55,9 @@ type flowCleaner struct {
 	site      *site
 	requested wait.Signal
 
-	mutex     sync.Mutex
-	addresses staleAddresses
+	mutex sync.Mutex
+	// addresses awaits the next deletion, and activeAddresses belongs to the one in progress.
+	addresses, activeAddresses staleAddresses
 	// servedPorts is nil unless the host's flows must be checked.
 	servedPorts map[Port]bool
 }
@@ -85,9 +87,18 @@ func (c *flowCleaner) setServedPorts(ports map[Port]bool) {
 	c.requested.Notify()
 }
 
-func (c *flowCleaner) run(ctx context.Context) {
+// listUnfinishedAddresses returns the arguments of removeAddresses whose flows may still exist.
+func (c *flowCleaner) listUnfinishedAddresses() []netip.Addr {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return lo.Keys(c.addresses, c.activeAddresses)
+}
+
+// run notifies finished after each deletion.
+func (c *flowCleaner) run(ctx context.Context, finished wait.Signal) {
 	for c.requested.Wait(ctx) {
 		c.deleteRequestedFlows()
+		finished.Notify()
 		_ = wait.Sleep(ctx, checkInterval)
 	}
 }
@@ -95,7 +106,7 @@ func (c *flowCleaner) run(ctx context.Context) {
 func (c *flowCleaner) deleteRequestedFlows() {
 	c.mutex.Lock()
 	addresses, servedPorts := c.addresses, c.servedPorts
-	c.addresses, c.servedPorts = staleAddresses{}, nil
+	c.addresses, c.activeAddresses, c.servedPorts = staleAddresses{}, addresses, nil
 	c.mutex.Unlock()
 	if len(addresses) > 0 {
 		c.deleteFlows(c.site.router, addresses.isOutdated, addresses.mayGetResponses)
@@ -103,6 +114,9 @@ func (c *flowCleaner) deleteRequestedFlows() {
 	if servedPorts != nil {
 		c.deleteFlows(c.site.host, c.selectHostFlows(servedPorts), nil)
 	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.activeAddresses = nil
 }
 
 func (c *flowCleaner) selectHostFlows(servedPorts map[Port]bool) flowFilter {
@@ -121,8 +135,19 @@ func (c *flowCleaner) selectHostFlows(servedPorts map[Port]bool) flowFilter {
 // deleteFlows keeps the translation of the responses for the flows that mayGetResponses, unless nil, selects.
 func (c *flowCleaner) deleteFlows(n namespace.Namespace, isOutdated, mayGetResponses flowFilter) {
 	err := n.Run(func() error {
-		deletion := &flowDeletion{isOutdated: isOutdated, mayGetResponses: mayGetResponses}
-		_, err := acceptPartialDump(netlink.ConntrackDeleteFilters(netlink.ConntrackTable, unix.AF_INET, deletion))
+		// Without these sockets, the library opens one for each flow.
+		handle, err := netlink.NewHandle(unix.NETLINK_NETFILTER)
+		if err != nil {
+			return err
+		}
+		defer handle.Close()
+		socket, err := nl.Subscribe(unix.NETLINK_NETFILTER)
+		if err != nil {
+			return err
+		}
+		defer socket.Close()
+		deletion := &flowDeletion{isOutdated: isOutdated, mayGetResponses: mayGetResponses, socket: &nl.SocketHandle{Socket: socket}}
+		_, err = acceptPartialDump(handle.ConntrackDeleteFilters(netlink.ConntrackTable, unix.AF_INET, deletion))
 		deletion.restoreResponses()
 		return cmp.Or(err, deletion.err)
 	})
@@ -136,6 +161,7 @@ type flowFilter func(*netlink.ConntrackFlow) bool
 // flowDeletion implements netlink.CustomConntrackFilter. It never selects an open TCP connection.
 type flowDeletion struct {
 	isOutdated, mayGetResponses flowFilter
+	socket                      *nl.SocketHandle
 	// deleted is the last selected flow, while it awaits addResponseFlow. err is the first error of that function.
 	deleted *netlink.ConntrackFlow
 	err     error
@@ -155,6 +181,6 @@ func (d *flowDeletion) MatchConntrackFlow(flow *netlink.ConntrackFlow) bool {
 
 func (d *flowDeletion) restoreResponses() {
 	if d.deleted != nil {
-		d.err, d.deleted = cmp.Or(d.err, addResponseFlow(d.deleted)), nil
+		d.err, d.deleted = cmp.Or(d.err, addResponseFlow(d.socket, d.deleted)), nil
 	}
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/internal/verify/dockertest"
 	"github.com/quorate/quorate/internal/wire/workerpb"
+	"github.com/quorate/quorate/internal/worker/network/resolver"
 )
 
 // listenUDP opens port 80 in the network namespace at path.
@@ -80,6 +81,34 @@ func TestStoppingTaskCanRespondToAnAcceptedDatagram(t *testing.T) {
 			})
 		}
 	}
+}
+
+// NET-121: the response to a query of a stop hold describes the flows too.
+func TestEndpointIsInUseUntilItsFlowsAreDeleted(t *testing.T) {
+	dockertest.RequireIsolation(t)
+	first, second := &workerpb.DirectoryEndpoint{Address: getTaskAddress(1, 9)}, &workerpb.DirectoryEndpoint{Address: getTaskAddress(1, 10)}
+	routers := openRouters(t, setService(nil, "red", 1, first))
+	sender, address := routers[0], ConvertAddress(first.Address)
+	client := listenUDP(t, startTask(t, sender, 1, getTaskAddress(0, 2), "red"))
+	stopping := listenUDP(t, startTask(t, routers[1], uint64(first.Address), first.Address, "red"))
+	replacement := listenUDP(t, startTask(t, routers[1], uint64(second.Address), second.Address, "red"))
+	target := &net.UDPAddr{IP: net.IPv4(10, 64, 0, 1), Port: 80}
+	transferDatagram(t, client, stopping, target)
+	requireState := func(expected resolver.EndpointState) {
+		t.Helper()
+		require.NoError(t, sender.update(t.Context(), false))
+		states := sender.site.getResolver().ReadEndpointStates(getSubnet(address).Addr())
+		require.Equal(t, expected, states.GetState(address))
+	}
+
+	first.IsFallback, first.IsLeaving = true, true
+	sender.ApplyView(getWorkerKey(0), setService(sender.view, "red", 1, first, second))
+	requireState(resolver.EndpointInUse)
+	transferDatagram(t, client, stopping, target)
+	requireState(resolver.EndpointInUse)
+	sender.path.flows.deleteRequestedFlows()
+	requireState(resolver.EndpointLeaving)
+	transferDatagram(t, client, replacement, target)
 }
 
 func TestStoppingTaskKeepsItsFlowsUntilItExits(t *testing.T) {

@@ -227,6 +227,7 @@ func (d *dataPath) writeRouter(ctx context.Context, isCheck bool) error {
 	if err := d.writeTable(ctx); err != nil {
 		return err
 	}
+	d.planOutdatedFlows()
 	if err := d.records.Flush(); err != nil {
 		return fmt.Errorf("write the resolver's records: %w", err)
 	}

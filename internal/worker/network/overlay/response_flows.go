@@ -22,12 +22,14 @@ const (
 // maxResponseZones bounds the former targets that can respond to one socket of a client.
 const maxResponseZones = 64
 
-// addResponseFlow restores the translation of a deleted UDP flow for its responses only, in the caller's namespace. The
+// addResponseFlow restores the translation of a deleted UDP flow for its responses only, in the namespace of socket. The
 // original direction is in a conntrack zone that no packet has, so the client's next datagram starts a new flow.
-func addResponseFlow(flow *netlink.ConntrackFlow) (err error) {
+func addResponseFlow(socket *nl.SocketHandle, flow *netlink.ConntrackFlow) (err error) {
 	// An earlier target of the same socket may occupy a zone.
 	for zone := uint16(1); zone <= maxResponseZones; zone++ {
-		_, err = createFlowRequest(flow, zone).Execute(unix.NETLINK_NETFILTER, 0)
+		request := createFlowRequest(flow, zone)
+		request.Sockets = map[int]*nl.SocketHandle{unix.NETLINK_NETFILTER: socket}
+		_, err = request.Execute(unix.NETLINK_NETFILTER, 0)
 		if !errors.Is(err, unix.EEXIST) {
 			break
 		}

@@ -200,7 +200,7 @@ func (r *Router) GetGatesDirectory() string { return r.site.getPath("gates") }
 func (r *Router) Run(ctx context.Context) {
 	var background sync.WaitGroup
 	defer background.Wait()
-	background.Go(func() { r.path.flows.run(ctx) })
+	background.Go(func() { r.path.flows.run(ctx, r.changed) })
 	background.Go(func() { r.path.peers.lookups.run(ctx, r.changed) })
 	background.Go(func() { r.checkHeldRoutes(ctx) })
 	background.Go(func() { r.signalRouteSelections(ctx) })

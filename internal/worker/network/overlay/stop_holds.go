@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"maps"
 	"net/netip"
+	"slices"
 	"sync"
 	"time"
 
@@ -239,4 +240,16 @@ func (p *planner) setViewCompleteness(isComplete bool) {
 		records[resolver.CompleteViewKey] = "true"
 	}
 	p.records.replace(completeViewOwner{}, records)
+}
+
+// outdatedFlowsOwner is the owner of the records of planOutdatedFlows.
+type outdatedFlowsOwner struct{}
+
+// planOutdatedFlows keeps an address in use until its flows have been deleted, because a datagram follows its flow and not the table.
+func (d *dataPath) planOutdatedFlows() {
+	records := recordMap{}
+	for _, address := range slices.AppendSeq(d.flows.listUnfinishedAddresses(), maps.Keys(d.planner.balancers.staleAddresses)) {
+		records[resolver.GetEndpointStateKey(address, resolver.EndpointInUse)] = "true"
+	}
+	d.planner.records.replace(outdatedFlowsOwner{}, records)
 }

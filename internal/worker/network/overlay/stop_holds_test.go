@@ -34,6 +34,8 @@ func TestStopIsHeldUntilAnIdleSenderHasLearnedOfIt(t *testing.T) {
 		delete(next, ingressSelection)
 		routers[index].ApplyView(getWorkerKey(index), next)
 		require.NoError(t, routers[index].update(ctx, false))
+		routers[index].path.flows.deleteRequestedFlows()
+		require.NoError(t, routers[index].update(ctx, false))
 	}
 
 	routers[1].WaitUntilUnused(ctx, uint64(clientAddress), time.Now())
