@@ -237,6 +237,11 @@ func checkQuotas(before, after *State, request *request) error {
 			// The scheduler creates copies after the command, so above their quota none may ask for further ones.
 			previous[store.ResourceCopies] = 0
 		}
+		unplanned := after.getStore().GetUnplannedUsage(prefix)
+		for resource, previousAmount := range before.getStore().GetUnplannedUsage(prefix) {
+			// Second tasks soon end, so a usage that they have raised is no allowance for anything that lasts.
+			previous[resource] -= max(previousAmount-unplanned[resource], 0)
+		}
 		for resource, amount := range next {
 			if quota[resource] != 0 && amount > max(quota[resource], previous[resource]) {
 				return resource, amount

@@ -122,3 +122,67 @@ func TestStartFirstUpdateWaitsForItsStoppingTasksAtTheQuota(t *testing.T) {
 	}
 	require.Equal(t, api.RolloutState_ROLLOUT_STATE_COMPLETED, c.getService("shop-web").RolloutState)
 }
+
+func buildStartFirstDeploy(image string, replicas uint32) *api.Operation {
+	return buildEditedDeploy("shop-web", replicas, func(spec *api.ServiceSpec) {
+		spec.Task.Image, spec.Task.CpuMillis, spec.Update = image, 100, &api.UpdatePolicy{StartFirst: true}
+	})
+}
+
+func (c *cluster) requireUpdateWithinTaskCount(limit int) {
+	for range 40 {
+		require.LessOrEqual(c.t, c.state.getStore().Workers.Get(0).Tasks.Len(), limit, "tasks that reserve resources")
+		c.state = reloadState(c.t, c.state)
+		c.settleTasks()
+		c.advanceTime(500)
+	}
+	require.Equal(c.t, api.RolloutState_ROLLOUT_STATE_COMPLETED, c.getService("shop-web").RolloutState)
+}
+
+func TestQuotaCountsASecondTaskBesideASlotWithoutATask(t *testing.T) {
+	c := newClusterAtQuota(t, nil)
+	c.reportStatusUpdate(&statepb.TaskStatusUpdate{TaskId: c.listTaskIDs(0)[0], Exited: true, ExitCode: 1}, 0, 1, 2)
+	c.expectResult("shop", codeQuota, "500 reserved CPU", buildRestartTask("shop-web", c.listTaskIDs(0)[0]))
+}
+
+func TestQuotaCountsASecondTaskThatHasExited(t *testing.T) {
+	c := newClusterAtQuota(t, nil)
+	c.expectResult("shop", codeApplied, "", buildScale("shop-web", 3))
+	c.settleTasks()
+	c.expectResult("shop", codeApplied, "", buildRestartTask("shop-web", c.listTaskIDs(0)[0]))
+	c.reportStatusUpdate(&statepb.TaskStatusUpdate{TaskId: c.listTaskIDs(0)[3], Exited: true, ExitCode: 1}, 0, 1, 2)
+	c.state = reloadState(t, c.state)
+	c.expectResult("shop", codeQuota, "500 reserved CPU", buildRestartTask("shop-web", c.listTaskIDs(0)[1]))
+}
+
+func TestBatchOfAStartFirstUpdateWaitsForAnEarlierSecondTask(t *testing.T) {
+	c, update := newClusterAtQuota(t, nil), buildStartFirstDeploy("next", 3)
+	update.GetDeployService().Spec.Update.DelayMs = 3000
+	c.expectResult("shop", codeApplied, "", buildScale("shop-web", 3))
+	c.settleTasks()
+	c.expectResult("shop", codeApplied, "", update)
+	c.settleTasks()
+	c.expectResult("shop", codeApplied, "", buildRestartTask("shop-web", c.listTaskIDs(0)[2]))
+	for range 10 {
+		c.advanceTime(1000)
+	}
+	c.requireUpdateWithinTaskCount(4)
+}
+
+func TestUpdateAtTheQuotaReplacesASecondTaskThatNeverBecomesReady(t *testing.T) {
+	c := newClusterAtQuota(t, nil)
+	c.expectResult("shop", codeApplied, "", buildScale("shop-web", 3))
+	c.settleTasks()
+	c.expectResult("shop", codeApplied, "", buildStartFirstDeploy("broken", 3))
+	unreadyID := c.listTaskIDs(0)[3]
+	c.expectResult("shop", codeApplied, "", buildStartFirstDeploy("next", 3))
+	require.True(t, c.state.getStore().FindTask(unreadyID).IsStopping())
+	c.requireUpdateWithinTaskCount(4)
+}
+
+func TestSecondTaskOfAnAdministratorAdmitsNoUpdateAboveTheQuota(t *testing.T) {
+	c := newClusterAtQuota(t, nil)
+	c.applyOperations(buildRestartTask("shop-web", c.getFirstTaskID("shop-web")))
+	c.expectResult("shop", codeQuota, "500 reserved CPU", buildStartFirstDeploy("next", 4))
+	c.expectResult("shop", codeApplied, "", buildScale("shop-web", 3))
+}

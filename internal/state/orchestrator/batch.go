@@ -74,7 +74,8 @@ func (c *rolloutController) fillBatches(s *store.Service) {
 			}
 			r.BatchRemaining, r.ProgressClockMs, r.FirstBatchMonitorMs = spec.GetBatchSize(s.GetRolloutPolicy()), c.store.ClockMs, 0
 		}
-		if c.stopsReadyTask(s, s.GetSlot(number)) && !c.canStopReadyTask(s, 0) || c.isStoppedByMove(s, number) {
+		if c.stopsReadyTask(s, s.GetSlot(number)) && !c.canStopReadyTask(s, 0) || c.isStoppedByMove(s, number) ||
+			c.awaitsSecondTasks(s, s.GetSlot(number)) {
 			r.Cause = store.DeferCause(r.Cause)
 			return
 		}

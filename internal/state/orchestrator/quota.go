@@ -59,9 +59,23 @@ func (c *taskController) awaitsQuota(s *store.Service) bool {
 	if s.Quota == nil {
 		return false
 	}
+	c.updateFootprint(s)
+	return c.store.AwaitsQuota(s)
+}
+
+func (c *taskController) updateFootprint(s *store.Service) {
 	c.store.Block.Cost += slotReadCost
 	c.store.UpdateFootprint(s, false)
-	return c.store.AwaitsQuota(s)
+}
+
+// awaitsSecondTasks reports whether the rollout of s may not take sl yet, because that would add a second task beyond the quota. A
+// slot that has one already can always be taken, so a second task that never becomes ready does not block its own replacement.
+func (c *rolloutController) awaitsSecondTasks(s *store.Service, sl *store.Slot) bool {
+	if s.Quota == nil || sl.TaskID == 0 || sl.PredecessorID != 0 || !c.startsFirst(s) || !c.store.FindTask(sl.TaskID).IsReady() {
+		return false
+	}
+	c.tasks.updateFootprint(s)
+	return c.store.LacksQuotaForSecondTask(s)
 }
 
 // finishQuotaTurn ends a turn of s, which has a quota. No exit of another service's task queues s, so it polls while it waits.

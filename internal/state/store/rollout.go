@@ -53,6 +53,8 @@ type batchTally struct {
 	Total uint32
 	// Unassigned counts those that need a worker. exempt counts the exempt ones among them.
 	Unassigned, Exempt uint32
+	// demoted counts those among them whose first task beside the predecessor has yet to start, and for which countsTowardQuota holds.
+	demoted uint32
 }
 
 func (b *batchTally) add(sl *Slot, delta int) {
@@ -60,6 +62,7 @@ func (b *batchTally) add(sl *Slot, delta int) {
 	if sl.Phase.IsUnassigned() {
 		b.Unassigned += uint32(delta)
 		b.Exempt += uint32(delta * CountIf(sl.Exempt))
+		b.demoted += uint32(delta * CountIf(sl.PredecessorID != 0 && !sl.HasSecondTask && sl.countsTowardQuota()))
 	}
 }
 

@@ -189,6 +189,7 @@ func (st *Store) countSlot(s *Service, number uint32, sl *Slot, delta int) {
 	}
 	s.PhaseCounts[sl.Phase] += uint32(delta)
 	s.MovingCount += uint32(delta * CountIf(sl.Moving))
+	s.secondTaskCount += uint32(delta * CountIf(sl.HasSecondTask && sl.countsTowardQuota()))
 	s.EvictedSlotCount += uint32(delta * CountIf(sl.IsEvicted()))
 	s.FailedCount += uint32(delta * CountIf(sl.Phase == PhaseFinished && sl.Restart.Failed))
 	if s.Rollout.WaitsFor(sl) {

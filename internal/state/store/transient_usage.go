@@ -6,6 +6,49 @@ import "github.com/quorate/quorate/internal/state/spec"
 // asks for second tasks raises the Usage. Stopping tasks are apart from it, because a command that stops tasks must always apply.
 // The tasks that such a command starts wait instead, while AwaitsQuota holds.
 
+// countsTowardQuota reports whether a second task of sl counts. A move has the surge of its rebalance, or like an eviction is no
+// request of the service's key.
+func (sl *Slot) countsTowardQuota() bool { return !sl.Moving && !sl.HasEvictedPredecessor }
+
+// countSecondTasks returns the number of slots of s that have a task beside their predecessor, or get one without a further
+// decision. They outlast the command or the policy that has started them.
+func countSecondTasks(s *Service) uint32 {
+	startsFirst := s.Config.footprint.maxSurge > 0 && s.GetRolloutPolicy().GetStartFirst()
+	return s.secondTaskCount + s.Rollout.Batch.demoted*uint32(CountIf(startsFirst))
+}
+
+// GetUnplannedUsage returns the part of GetUsage that belongs to second tasks beyond the batches of rollouts. It is 0 below
+// feature level 6.
+func (st *Store) GetUnplannedUsage(prefix string) (usage Usage) {
+	if !st.IsBelowLevel6() {
+		st.getUsageSum(prefix).unplanned.addTo(&usage)
+	}
+	return usage
+}
+
+// LacksQuotaForSecondTask reports whether earlier second tasks of s use up the batch that its usage includes, and a further one
+// would exceed s.Quota. The footprint of s must be current.
+func (st *Store) LacksQuotaForSecondTask(s *Service) bool {
+	own := &s.footprint
+	if s.Quota == nil || own.secondTasks == 0 || own.secondTasks < own.limitSurge(own.maxSurge) {
+		return false
+	}
+	var added reservation
+	added.addTasks(own, 1)
+	return st.exceedsQuota(s, added)
+}
+
+// exceedsQuota reports whether added raises a resource that s reserves above s.Quota.
+func (st *Store) exceedsQuota(s *Service, added reservation) bool {
+	used, own := st.GetUsage(s.Quota.Prefix), &s.footprint
+	isExceeded := func(demand uint32, used, added, quota int64) bool {
+		return demand > 0 && added > 0 && quota != 0 && used+added > quota
+	}
+	return isExceeded(own.cpuMillis, used[ResourceCPUMillis], added.cpuMillis, s.Quota.CpuMillis) ||
+		isExceeded(own.memoryMiB, used[ResourceMemoryMiB], added.memoryMiB, s.Quota.MemoryMib) ||
+		isExceeded(own.gpus, used[ResourceGPUs], added.gpus, s.Quota.Gpus)
+}
+
 // measureRebalanceSurge returns the number of second tasks that the rebalance of s may start if s has replicaCount replicas.
 func measureRebalanceSurge(s *Service, replicaCount uint32) uint32 {
 	if s.Scan.Cause == nil || s.IsGlobal() || s.Config.Spec.GetUpdate().GetStopFirst() || s.Config.Template.Data.IsExclusive {
@@ -69,7 +112,7 @@ func AddRequestedReservation(requested *Usage, previous, next *Service, replaces
 	}
 	after := &next.footprint
 	hasGrown := after.replicas > before.replicas || after.cpuMillis > before.cpuMillis || after.memoryMiB > before.memoryMiB || after.gpus > before.gpus
-	mayOverlap := replacesTasks && (after.maxSurge+after.rebalanceSurge > 0 || next.Config.Spec.GetJob())
+	mayOverlap := replacesTasks && (after.maxSurge|after.secondTasks|after.rebalanceSurge != 0 || next.Config.Spec.GetJob())
 	if (hasGrown || mayOverlap) && (after.replicas > 0 || after.isGlobal) {
 		var task reservation
 		task.addTasks(after, 1)
@@ -97,13 +140,7 @@ func (st *Store) AwaitsQuota(s *Service) bool {
 	sum.stopping.add(s.footprint.stopping, -1)
 	sum.stopping.add(s.stoppingReservation, 1)
 	sum.stopping.add(sum.excess, 1)
-	used, own := st.GetUsage(s.Quota.Prefix), &s.footprint
-	isExceeded := func(demand uint32, used, stopping, quota int64) bool {
-		return demand > 0 && stopping > 0 && quota != 0 && used+stopping > quota
-	}
-	return isExceeded(own.cpuMillis, used[ResourceCPUMillis], sum.stopping.cpuMillis, s.Quota.CpuMillis) ||
-		isExceeded(own.memoryMiB, used[ResourceMemoryMiB], sum.stopping.memoryMiB, s.Quota.MemoryMib) ||
-		isExceeded(own.gpus, used[ResourceGPUs], sum.stopping.gpus, s.Quota.Gpus)
+	return st.exceedsQuota(s, sum.stopping)
 }
 
 // CountReplicasAwaitingQuota returns the number of replicas of s without a task if AwaitsQuota holds, and otherwise 0.

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"math"
 	"strings"
 
 	"github.com/quorate/quorate/api"
@@ -55,8 +56,12 @@ type specFootprint struct {
 type footprint struct {
 	specFootprint
 	replicas, stoppingTasks uint32
-	// rebalanceSurge is the number of slots that a rebalance may give a second task, and of the second tasks that maxSurge omits.
+	// level5Surge replaces maxSurge below feature level 6.
+	level5Surge uint32
+	// rebalanceSurge is the number of slots that a rebalance may give a second task.
 	rebalanceSurge uint32
+	// secondTasks is the result of countSecondTasks.
+	secondTasks uint32
 	// excessTasks is the result of countExcessTasks.
 	excessTasks      uint32
 	exists, isGlobal bool
@@ -85,11 +90,32 @@ type usageSum struct {
 	fixed Usage
 	// The reservations of the global services on one worker.
 	globalCPUMillis, globalMemoryMiB, globalGPUs int64
-	// surge holds the reservations of second tasks, and workerSurge those that global services add on each worker.
-	surge, workerSurge reservation
-	// These count from feature level 6.
-	rebalanceSurge, stopping, excess reservation
-	excessTasks                      int64
+	surge, level5Surge                           surgeSum
+	// These count from feature level 6. unplanned holds the second tasks that surge omits.
+	rebalanceSurge, unplanned, stopping, excess reservation
+	excessTasks                                 int64
+}
+
+// surgeSum holds the reservations of the second tasks of rollouts, and apart from them those that global services add on each worker.
+type surgeSum struct{ fixed, perWorker reservation }
+
+func (u *surgeSum) add(p *footprint, batchSize uint32, sign int64) {
+	if taskCount := p.limitSurge(batchSize); taskCount == math.MaxUint32 {
+		u.perWorker.addTasks(p, sign)
+	} else {
+		u.fixed.addTasks(p, sign*int64(taskCount))
+	}
+}
+
+// limitSurge returns the number of second tasks that count for a batch of batchSize, or math.MaxUint32 for one on each worker.
+func (p *footprint) limitSurge(batchSize uint32) uint32 {
+	switch {
+	case !p.isGlobal:
+		return min(batchSize, p.replicas)
+	case batchSize <= 1:
+		return batchSize
+	}
+	return math.MaxUint32
 }
 
 type reservation struct{ cpuMillis, memoryMiB, gpus int64 }
@@ -127,13 +153,10 @@ func (u *usageSum) add(p *footprint, sign int64) {
 	u.stopping.add(p.stopping, sign)
 	u.excess.addTasks(p, sign*int64(p.excessTasks))
 	u.excessTasks += sign * int64(p.excessTasks)
-	switch {
-	case !p.isGlobal:
-		u.surge.addTasks(p, sign*int64(min(p.maxSurge, p.replicas)))
-	case p.maxSurge <= 1:
-		u.surge.addTasks(p, sign*int64(p.maxSurge))
-	default:
-		u.workerSurge.addTasks(p, sign)
+	if p.maxSurge|p.level5Surge|p.secondTasks != 0 {
+		u.surge.add(p, p.maxSurge, sign)
+		u.level5Surge.add(p, p.level5Surge, sign)
+		u.unplanned.addTasks(p, sign*max(int64(p.secondTasks)-int64(p.limitSurge(p.maxSurge)), 0))
 	}
 	if p.isGlobal {
 		u.fixed[ResourceGlobalServices] += sign
@@ -158,17 +181,13 @@ func (st *Store) UpdateFootprint(s *Service, isDeleted bool) {
 	var next footprint
 	if !isDeleted {
 		next = footprint{specFootprint: s.Config.footprint, exists: true, stoppingTasks: uint32(s.Tasks.Stopping - s.Tasks.LostStopping)}
-		// Second tasks outlast a change of the policy that has started them.
-		secondTaskCount := int(s.Tasks.assigned-s.Tasks.held-s.Tasks.Lost) - s.Slots.Len() - int(s.MovingCount)
-		next.maxSurge = max(next.maxSurge, uint32(max(secondTaskCount, 0)))
+		next.level5Surge, next.secondTasks = measureLevel5Surge(s), countSecondTasks(s)
 		if s.Removed {
 			next.ingressPorts = 0
 		} else if next.replicas, next.isGlobal = max(s.Replicas, s.GetSlotTarget()), s.IsGlobal(); s.FallbackReplicas != nil {
 			next.replicas = max(s.Replicas, *s.FallbackReplicas)
 		}
 		next.rebalanceSurge, next.stopping = measureRebalanceSurge(s, s.Replicas), measureStoppingExcess(s, &next)
-		// secondTaskCount has subtracted the lost tasks that are stopping, which are not among the assigned ones.
-		next.rebalanceSurge += uint32(max(int64(secondTaskCount)+int64(s.Tasks.LostStopping)-int64(next.maxSurge), 0))
 		next.excessTasks = countExcessTasks(s, next.replicas)
 	}
 	if next == s.footprint {
@@ -274,17 +293,22 @@ func (st *Store) GetUsage(prefix string) Usage {
 	}
 	usage, workerCount := sum.fixed, int64(st.Workers.Len())
 	usage[ResourceReplicas] += workerCount * usage[ResourceGlobalServices]
+	surge := sum.surge
+	if st.IsBelowLevel6() {
+		surge = sum.level5Surge
+	}
 	if !st.IsBelowLevel4() {
 		// A global service reserves on the first worker that joins.
 		workerCount = max(workerCount, 1)
-		usage[ResourceCPUMillis] += sum.surge.cpuMillis + workerCount*sum.workerSurge.cpuMillis
-		usage[ResourceMemoryMiB] += sum.surge.memoryMiB + workerCount*sum.workerSurge.memoryMiB
+		usage[ResourceCPUMillis] += surge.fixed.cpuMillis + workerCount*surge.perWorker.cpuMillis
+		usage[ResourceMemoryMiB] += surge.fixed.memoryMiB + workerCount*surge.perWorker.memoryMiB
 	}
 	usage[ResourceCPUMillis] += workerCount * sum.globalCPUMillis
 	usage[ResourceMemoryMiB] += workerCount * sum.globalMemoryMiB
-	usage[ResourceGPUs] += sum.surge.gpus + workerCount*(sum.globalGPUs+sum.workerSurge.gpus)
+	usage[ResourceGPUs] += surge.fixed.gpus + workerCount*(sum.globalGPUs+surge.perWorker.gpus)
 	if !st.IsBelowLevel6() {
 		sum.rebalanceSurge.addTo(&usage)
+		sum.unplanned.addTo(&usage)
 	}
 	return usage
 }
@@ -296,13 +320,13 @@ func (st *Store) MeasureGrowth(name string, replicas uint32) Usage {
 		added := footprint{replicas: replicas - min(replicas, s.Replicas)}
 		added.cpuMillis, added.memoryMiB, added.gpus = s.Config.footprint.cpuMillis, s.Config.footprint.memoryMiB, s.Config.footprint.gpus
 		if !st.IsBelowLevel4() {
-			added.maxSurge = max(s.Config.footprint.maxSurge, s.footprint.maxSurge)
+			added.maxSurge = max(s.Config.footprint.maxSurge, s.footprint.level5Surge)
 		}
 		sum.add(&added, 1)
 		if !st.IsBelowLevel6() {
-			sum.surge.addTasks(&added, int64(measureRebalanceSurge(s, replicas)))
+			sum.surge.fixed.addTasks(&added, int64(measureRebalanceSurge(s, replicas)))
 		}
-		sum.surge.addTo(&sum.fixed)
+		sum.surge.fixed.addTo(&sum.fixed)
 	}
 	return sum.fixed
 }

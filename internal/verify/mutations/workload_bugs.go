@@ -44,9 +44,15 @@ var workloadBugs = []plantedBug{
 		test:        "internal/verify/oracle TestWorkloadsThatHaveShownBugs",
 	},
 	{
-		name: "a lost stopping task hides a second task from the quota", file: "internal/state/store/usage.go",
-		original:    "int64(secondTaskCount)+int64(s.Tasks.LostStopping)",
-		replacement: "int64(secondTaskCount)",
+		name: "the quota omits the second task of a restart", file: "internal/state/store/usage.go",
+		original:    "sum.unplanned.addTo(&usage)",
+		replacement: "",
 		test:        "internal/verify/oracle TestWorkloadsThatHaveShownBugs",
+	},
+	{
+		name: "a batch does not wait for earlier second tasks", file: "internal/state/orchestrator/quota.go",
+		original:    "return c.store.LacksQuotaForSecondTask(s)",
+		replacement: "return false",
+		test:        "internal/state TestBatchOfAStartFirstUpdateWaitsForAnEarlierSecondTask",
 	},
 }

@@ -3,10 +3,7 @@ package oracle
 import (
 	"testing"
 
-	"github.com/samber/lo"
 	"github.com/stretchr/testify/require"
-
-	"github.com/quorate/quorate/internal/verify/knownissue"
 )
 
 // Each seed has shown a bug at level 6. A change of the generator needs new ones, which the planted bugs of these rules reveal.
@@ -23,7 +20,5 @@ func TestWorkloadsThatHaveShownBugs(t *testing.T) {
 }
 
 func TestSecondTasksOfStartFirstUpdatesStayWithinTheQuota(t *testing.T) {
-	violation := GenerateHistory(29055, WithWorkloads).Run(NewStatistics())
-	require.True(t, violation == nil || violation.Kind == LimitExceeded, "%v", violation)
-	knownissue.ExpectFailure(t, "SEC-77", lo.Validate(violation == nil, "%v", violation))
+	require.Nil(t, GenerateHistory(29055, WithWorkloads).Run(NewStatistics()))
 }
