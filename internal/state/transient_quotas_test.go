@@ -161,11 +161,12 @@ func TestBatchOfAStartFirstUpdateWaitsForAnEarlierSecondTask(t *testing.T) {
 	c.expectResult("shop", codeApplied, "", buildScale("shop-web", 3))
 	c.settleTasks()
 	c.expectResult("shop", codeApplied, "", update)
-	c.settleTasks()
-	c.expectResult("shop", codeApplied, "", buildRestartTask("shop-web", c.listTaskIDs(0)[2]))
-	for range 10 {
-		c.advanceTime(1000)
-	}
+	taskIDs := c.listTaskIDs(0)
+	c.reportStatusUpdate(&statepb.TaskStatusUpdate{TaskId: taskIDs[3], Started: true, Healthy: true}, 0, 1, 2)
+	c.reportStatusUpdate(&statepb.TaskStatusUpdate{TaskId: taskIDs[0], Exited: true}, 0, 1, 2)
+	// The restart comes between two batches, and its task is not ready when the second is due.
+	c.expectResult("shop", codeApplied, "", buildRestartTask("shop-web", taskIDs[3]))
+	c.advanceTime(10_000)
 	c.requireUpdateWithinTaskCount(4)
 }
 

@@ -192,7 +192,7 @@ func (c *statusUpdateCollector) examineStatusUpdate(o *observation, taskID uint6
 	case progress.Stopping && pending.statusUpdate.Exited:
 		// The outcome of a task that was told to stop decides nothing, and is most of the status update's bytes.
 		pending.statusUpdate = &statepb.TaskStatusUpdate{TaskId: taskID, Exited: true}
-	case pending.statusUpdate.Completed:
+	case pending.statusUpdate.Completed && !c.Committed.Fleet().NeedsProofOfCompletion(taskID):
 		// Below feature level 5, no task counts as a job, and no block could include a report with that field.
 		pending.statusUpdate = pending.statusUpdate.CloneVT()
 		pending.statusUpdate.Completed = false

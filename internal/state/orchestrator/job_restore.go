@@ -3,6 +3,7 @@ package orchestrator
 import (
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/internal/state/store"
+	"github.com/quorate/quorate/internal/wire/statepb"
 )
 
 // The old cluster may have continued any job that was unfinished in its backup. A restored cluster therefore starts no task for
@@ -12,6 +13,8 @@ import (
 const restoredJobFailure = "the replica had no task in the backup, and the old cluster may have run it since; `quorate job run` runs the job again"
 
 const restoredRolloutFailure = "the cluster has been restored, and the old one may have continued the job"
+
+const unprovenCompletionMessage = "the task is from the backup, and its worker does not confirm that it exited before a stop signal"
 
 // restoreCause is shared by all slots that a restore ends, and never modified.
 var restoreCause = &api.Cause{Kind: api.CauseKind_CAUSE_KIND_CONTINUATION}
@@ -89,4 +92,14 @@ func (o *Orchestrator) failMissingReplicas(s *store.Service) {
 func (c *taskController) failRestoredSlot(s *store.Service, number uint32, revision uint64) {
 	s.LastFailure = restoredJobFailure
 	c.store.WriteSlot(s, number, c.makeFinishedSlot(restoreCause, revision, true))
+}
+
+// failUnprovenCompletion returns exit, which is that of the assigned task t, or a failure if its exit code 0 may be due to a stop.
+func (o *Orchestrator) failUnprovenCompletion(t *store.Task, exit *statepb.TaskStatusUpdate) *statepb.TaskStatusUpdate {
+	if exit.GetExitCode() != 0 || exit.GetCompleted() || !o.store.NeedsProofOfCompletion(t) {
+		return exit
+	}
+	failure := exit.CloneVT()
+	failure.ExitCode, failure.Message = interruptedExitCode, unprovenCompletionMessage
+	return failure
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/internal/state/query"
 	"github.com/quorate/quorate/internal/state/store"
+	"github.com/quorate/quorate/internal/wire/statepb"
 )
 
 // restoreAndSettle makes the current state that of a restored cluster, and lets 5 s pass.
@@ -45,6 +46,28 @@ func TestRestoreFailsThePendingReplicasOfAJob(t *testing.T) {
 	s.advanceClock(5000)
 	s.requireJobResult(0, 2)
 	s.requireChanges(s.requireRunJob().TaskChanges, 2, 0, byCommand)
+}
+
+func TestRestoredJobThatTheOldClusterHasStoppedDoesNotComplete(t *testing.T) {
+	for _, isGlobal := range []bool{false, true} {
+		s, _, taskID := startJob(t, onFailure, isGlobal)
+		s.restoreAndSettle()
+		s.applyStatusUpdates(&statepb.TaskStatusUpdate{TaskId: taskID, Started: true, Exited: true})
+		s.advanceClock(30_000)
+		s.requireJobResult(0, 1)
+	}
+}
+
+func TestRestoredServerThatTheOldClusterHasStoppedRestartsOnFailure(t *testing.T) {
+	for isCompleted, runningCount := range map[bool]uint32{false: 1, true: 0} {
+		s, web := newRegionalSimulation(t, 1), makeServiceSpec("web", "v1", 1)
+		web.Restart = &api.RestartPolicy{Condition: onFailure}
+		s.deployAndSettle(web)
+		s.restoreAndSettle()
+		s.applyStatusUpdates(&statepb.TaskStatusUpdate{TaskId: s.listAssignedIDs("web")[0], Started: true, Exited: true, Completed: isCompleted})
+		s.runSeconds(30)
+		s.requireRunningCounts(map[string]uint32{"web": runningCount})
+	}
 }
 
 func TestTaskOfARestoredJobContinuesAndHasNoSuccessor(t *testing.T) {

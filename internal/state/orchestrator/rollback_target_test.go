@@ -70,6 +70,20 @@ func TestSecondRollbackDoesNotReturnToTheUndoneRelease(t *testing.T) {
 	s.requireSettledImages(api.RolloutState_ROLLOUT_STATE_ROLLED_BACK, map[string]int{"v2": 4})
 }
 
+func TestRollbackPassesOverEveryReleaseAfterTheTargetOfAnEarlierRollback(t *testing.T) {
+	s, job := newRegionalSimulation(t, 1), makeScheduledJob("web", 1)
+	job.Schedule = nil
+	for _, image := range []string{"v1", "v2", "v3"} {
+		s.deployImage(job, image)
+		s.exitTasks(0)
+		s.advanceClock(10_000)
+	}
+	s.requireNoError(s.rollBackWeb(1))
+	s.deployImage(job, "v4")
+	s.requireNoError(s.rollBackWeb(0))
+	s.requireContains(s.getService("web").Spec.Task.Image, "v1")
+}
+
 func TestRollbackPassesOverAReleaseThatAnEarlierRollbackHasUndone(t *testing.T) {
 	s, job := newRegionalSimulation(t, 1), makeScheduledJob("web", 1)
 	job.Schedule = nil

@@ -26,7 +26,7 @@ func (o *Orchestrator) ApplyStatusUpdate(statusUpdate *statepb.TaskStatusUpdate)
 		o.rollouts.recordStopProgress(t)
 		o.tasks.deleteStoppedTask(t.ID, getJobOutcome(t, statusUpdate))
 	case statusUpdate.GetExited():
-		o.applyExit(t, statusUpdate)
+		o.applyExit(t, o.failUnprovenCompletion(t, statusUpdate))
 	case t.Held:
 		if statusUpdate.GetPrepared() {
 			o.work.preparedTasks = append(o.work.preparedTasks, t.ID)

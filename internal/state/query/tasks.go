@@ -43,6 +43,12 @@ func (q *Reader) IsJobTask(taskID uint64) bool {
 	return t != nil && q.store.IsJobTask(t)
 }
 
+// NeedsProofOfCompletion is Store.NeedsProofOfCompletion for the task with taskID, which need not exist.
+func (q *Reader) NeedsProofOfCompletion(taskID uint64) bool {
+	t := q.store.FindTask(taskID)
+	return t != nil && q.store.NeedsProofOfCompletion(t)
+}
+
 // WorkerUsesSecret reports whether a task in the worker's assignment refers to this version of the secret. digest tells it from
 // the same version of a removed secret with that name.
 func (q *Reader) WorkerUsesSecret(index uint32, name string, version uint64, digest []byte) bool {

@@ -79,3 +79,9 @@ func (r RemovedReplicas) WithOutcome(number uint32, outcome ReplicaOutcome) Remo
 	}
 	return next
 }
+
+// NeedsProofOfCompletion reports whether the exit code 0 of the assigned task t is a success only with TaskStatusUpdate.completed. The
+// cluster of the backup may have stopped t, and a process that handles the stop signal exits with 0.
+func (st *Store) NeedsProofOfCompletion(t *Task) bool {
+	return st.isFromBackup(t.ID) && !st.IsBelowLevel6() && !t.IsStopping() && (t.RunsToCompletion || st.IsJobTask(t))
+}

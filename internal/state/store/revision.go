@@ -284,15 +284,24 @@ func IsSameRelease(a, b *api.ServiceSpec) bool {
 	return !ReplacesTasks(a, b) || spec.EqualsExceptSecretVersions(a.GetTask(), b.GetTask()) && RestrictsEqually(a, b)
 }
 
-// isUndone reports whether a later rollback has left the release of r for another.
-func (c *ServiceConfig) isUndone(r *api.Revision) bool {
-	for index, rollback := range c.Revisions {
-		if rollback.GetIsRollback() && index > 0 && rollback.GetRevision() > r.GetRevision() &&
-			IsSameRelease(c.Revisions[index-1].GetSpec(), r.GetSpec()) && !IsSameRelease(rollback.GetSpec(), r.GetSpec()) {
-			return true
+// makeUndoneFilter returns a function that reports whether a later rollback has left the release of a revision. A rollback leaves
+// all releases that have followed the one to which it returns.
+func (c *ServiceConfig) makeUndoneFilter() func(*api.Revision) bool {
+	// undoneBy holds the number of the newest rollback that has left each of c.Revisions, or 0.
+	undoneBy := make([]uint64, len(c.Revisions))
+	for rollbackIndex, rollback := range c.Revisions {
+		for index := rollbackIndex - 1; rollback.GetIsRollback() && index >= 0 && !IsSameRelease(c.Revisions[index].GetSpec(), rollback.GetSpec()); index-- {
+			undoneBy[index] = rollback.GetRevision()
 		}
 	}
-	return false
+	return func(r *api.Revision) bool {
+		for index, undone := range c.Revisions {
+			if undoneBy[index] > r.GetRevision() && IsSameRelease(undone.GetSpec(), r.GetSpec()) {
+				return true
+			}
+		}
+		return false
+	}
 }
 
 // FindRollbackTarget returns the earlier revision with number or, for 0, the newest one that succeeded. If none did,
@@ -313,8 +322,9 @@ func (s *Service) FindRollbackTarget(number uint64) (*api.Revision, error) {
 		return nil, rejection.New(notFound, "service %q has no earlier revision %d; it keeps %d to %d", s.GetName(), number, oldest, s.Config.Number-1)
 	}
 	var unproven *api.Revision
+	isUndone := s.Config.makeUndoneFilter()
 	for _, candidate := range slices.Backward(earlier) {
-		if s.Config.isUndone(candidate) {
+		if isUndone(candidate) {
 			continue
 		}
 		if candidate.GetOutcome() == api.RevisionOutcome_REVISION_OUTCOME_SUCCEEDED {
@@ -329,13 +339,13 @@ func (s *Service) FindRollbackTarget(number uint64) (*api.Revision, error) {
 			unproven = candidate
 		}
 	}
-	if fallback := s.Config.Fallback; fallback != nil && !s.Config.isUndone(fallback) {
+	if fallback := s.Config.Fallback; fallback != nil && !isUndone(fallback) {
 		return fallback, nil
 	}
 	if unproven != nil {
 		return unproven, nil
 	}
-	if slices.ContainsFunc(earlier, s.Config.isUndone) {
+	if slices.ContainsFunc(earlier, isUndone) {
 		return nil, rejection.New(notFound, "every earlier revision of service %q (%d to %d) has failed or was rolled back; name a revision to restore it anyway",
 			s.GetName(), oldest, s.Config.Number-1)
 	}

@@ -27,7 +27,7 @@ var workloadBugs = []plantedBug{
 	},
 	{
 		name: "a rollback returns to an undone release", file: "internal/state/store/revision.go",
-		original:    "if s.Config.isUndone(candidate) {",
+		original:    "if isUndone(candidate) {",
 		replacement: "if false {",
 		test:        "internal/state/orchestrator TestRollbackPassesOverAReleaseThatAnEarlierRollbackHasUndone",
 	},

@@ -99,7 +99,8 @@ func (w *workloadWorld) addStatus(report *statepb.Report, a *workloadAgent) {
 			continue
 		}
 		update := t.status.CloneVT()
-		if !t.info.Assigned && update.ExitCode == signalExitCode {
+		// The process handles the stop signal. After a restore, its task can be assigned again.
+		if update.ExitCode == signalExitCode {
 			update.ExitCode = 0
 		}
 		if t.reported = update; s.NeedsStatusUpdate(0, a.index, update) {

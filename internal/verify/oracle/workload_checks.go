@@ -17,6 +17,8 @@ type serviceIntent struct {
 	// unpromotedImages holds the images of the current canary stage, and canaryCount its highest count.
 	unpromotedImages map[string]bool
 	canaryCount      uint32
+	// placementCanaryCount is that of an unpromoted change of the constraints. A release that supersedes the change inherits it.
+	placementCanaryCount uint32
 	// hasReadyCanary is set once a task of image has been ready.
 	hasReadyCanary bool
 	// undoneImage is the one that the newest rollback has left for restoredImage, until the operator names a revision or the rollback fails.
@@ -65,7 +67,7 @@ func (i *serviceIntent) hasSeveralRevisions(image string) bool {
 
 func (i *serviceIntent) endCanaryStage() {
 	clear(i.unpromotedImages)
-	i.canaryCount = 0
+	i.canaryCount, i.placementCanaryCount = 0, 0
 }
 
 // recordRevision notes the spec of service. Another image than that of its intent is the result of an automatic rollback.

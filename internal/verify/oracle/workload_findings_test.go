@@ -14,6 +14,9 @@ func TestWorkloadsThatHaveShownBugs(t *testing.T) {
 		"drain beside a replica that has just got room":       21958,
 		"task restart beside a lost task that is stopping":    581,
 		"activation of a worker after a run's start deadline": 15878,
+		"task restart beside a replica in a restart delay":    104147,
+		"restore of a job that the old cluster has stopped":   106035,
+		"rollback over a revision whose run succeeds later":   112432,
 	} {
 		require.Nil(t, GenerateHistory(seed, WithWorkloads).Run(NewStatistics()), name)
 	}

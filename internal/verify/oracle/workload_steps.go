@@ -101,10 +101,20 @@ func (w *workloadWorld) recordDeploy(before *api.ServiceInfo, spec *api.ServiceS
 		// A service without slots has no canary stage, and the queries do not show whether a pending replica has one.
 		intent.canaryCount, intent.hasReadyCanary = math.MaxUint32, true
 	case isRelease:
-		intent.unpromotedImages[spec.Task.Image], intent.hasReadyCanary, intent.canaryCount = true, false, max(intent.canaryCount, canaries)
+		intent.unpromotedImages[spec.Task.Image], intent.hasReadyCanary, intent.canaryCount = true, false, max(intent.canaryCount, intent.placementCanaryCount, canaries)
+	default:
+		intent.placementCanaryCount = max(intent.placementCanaryCount, canaries)
 	}
 	if interval := before.GetSpec().GetSchedule().GetCalendar().GetIntervalMs(); interval != 0 && interval != spec.Schedule.Calendar.IntervalMs {
 		intent.scheduledAtMs, intent.lastRunNumber = w.cluster.clockMs, before.JobStatus.GetLastRun().GetNumber()
+	}
+	if spec.Global && replacesTasks && !isRelease {
+		// A global job that loses a slot and regains it counts its restarts anew.
+		for id, record := range w.works {
+			if _, isOwn := intent.epochs[id.image]; isOwn && !admitsWorker(spec, w.workers[id.slot-1]) {
+				record.failureCount = 0
+			}
+		}
 	}
 	w.recordImage(spec.Name, spec.Task.Image)
 	w.recordRetry(before)
