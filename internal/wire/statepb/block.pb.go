@@ -557,7 +557,8 @@ type TaskStatusUpdate struct {
 	Prepared bool `protobuf:"varint,7,opt,name=prepared,proto3" json:"prepared,omitempty"`
 	// The task has failed its health check, and its worker is stopping it. From feature level 3.
 	Failing bool `protobuf:"varint,8,opt,name=failing,proto3" json:"failing,omitempty"`
-	// The process has exited with 0 before any stop signal. Reports carry it only for jobs, from feature level 5.
+	// The process has exited with 0 before any stop signal. Reports carry it for jobs from feature level 5, and from level 6
+	// for the tasks of a backup that run to completion.
 	Completed     bool `protobuf:"varint,9,opt,name=completed,proto3" json:"completed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
