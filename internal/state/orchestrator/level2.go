@@ -16,6 +16,7 @@ func (o *Orchestrator) RaiseFeatureLevel(level uint32) {
 	defer o.store.MigrateLevel4Reservations()
 	defer o.store.MigrateLevel5Runs()
 	if level >= 6 && o.store.FeatureLevel == 5 {
+		defer o.store.MigrateLevel5Deletions()
 		defer o.store.DiscardOverwrittenCopies()
 	}
 	if level >= 5 && o.store.IsBelowLevel5() {

@@ -42,3 +42,23 @@ func TestNewInstanceUpdatesThePendingDeletionsOfItsSourceOnOtherStores(t *testin
 		require.True(t, order.Deletes && order.IsSourceInUse == isSourceInUse, "after a deploy on %s, the order is %v", workerName, order)
 	}
 }
+
+func TestRaiseUpdatesThePendingDeletionsOfASourceInUse(t *testing.T) {
+	for _, isSourceInUse := range []bool{true, false} {
+		s := newContainerSimulation(level5Reporter{t}, 2)
+		s.deployTogether(makeMountingSpec("db", 1, pluginText))
+		oldCopyID := s.getCopyOfSlot("db", 1)
+		require.NoError(t, s.tryMoveVolume("data", 1, "", true))
+		s.runUntilSettled()
+		if isSourceInUse {
+			require.NoError(t, s.tryRemoveVolume("data", 0, oldCopyID))
+		} else {
+			s.removeNamedService("db")
+			s.runUntilSettled()
+			require.NoError(t, s.tryRemoveVolume("data", 0, 0))
+		}
+		s.runBlock(func(o *Orchestrator) { o.RaiseFeatureLevel(6) })
+		order := s.fleet.store.Catalog.GetCopy(oldCopyID).Order
+		require.True(t, order.Deletes && order.IsSourceInUse == isSourceInUse, "the order is %v, expected is_source_in_use %t", order, isSourceInUse)
+	}
+}

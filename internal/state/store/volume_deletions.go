@@ -25,3 +25,16 @@ func (st *Store) updatePendingDeletions(instance *statepb.InstanceRecord) {
 		}
 	}
 }
+
+// MigrateLevel5Deletions sets IsSourceInUse in the unconfirmed deletions that feature level 5 has ordered. It follows the raise to level 6.
+func (st *Store) MigrateLevel5Deletions() {
+	var pendingIDs []uint64
+	for _, ids := range st.Catalog.dataDeletions.All() {
+		pendingIDs = append(pendingIDs, ids...)
+	}
+	for _, id := range pendingIDs {
+		if pending := st.Catalog.GetCopy(id); pending.InstanceKeys.Len() == 0 && st.hasInstanceWithSource(pending.Source) {
+			st.OrderMarker(id, false, false)
+		}
+	}
+}
