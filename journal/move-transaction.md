@@ -15,6 +15,8 @@ The options were compared by reading the code. Only the third was built.
 
 A standby task is in none of its service's counts. Otherwise it would look like an outdated task to a rollout, and like a starting one to every command that waits. A task record has grown by a byte, which its alignment makes eight.
 
+A standby task keeps the shared volumes ([TASK-255](bugs/task-255-move-ignores-shared-volumes.md)), and jobs that will run again have one too ([TASK-256](bugs/task-256-move-ignores-jobs.md)).
+
 A failed preparation cancels the move instead of being retried. The standby task exists from the command on, so the failure usually comes before much is copied, and the command reports it at once.
 
 ## Updates

@@ -28,7 +28,7 @@ func (r movedReplica) getStandbyKey() standbyKey {
 	return standbyKey{r.serviceID, r.revision.Number, r.slot}
 }
 
-// listMovedReplicas returns the replicas of groups that will run on target. A job is none of them, because it finishes before the stop.
+// listMovedReplicas returns the replicas of groups that will run on target. Those of a job count if they have not finished, or if it has a schedule.
 func (o objectRules) listMovedReplicas(groups []*store.VolumeGroup, target *store.Worker) (replicas []movedReplica) {
 	isListed := map[standbyKey]bool{}
 	for _, g := range groups {
@@ -37,13 +37,14 @@ func (o objectRules) listMovedReplicas(groups []*store.VolumeGroup, target *stor
 			if member.Slot == 0 {
 				first, last = 1, min(s.Replicas, store.MaxWorkerTasks+1)
 			}
-			for number := first; number <= last && len(replicas) <= store.MaxWorkerTasks && !s.Config.Spec.GetJob(); number++ {
+			for number := first; number <= last && len(replicas) <= store.MaxWorkerTasks; number++ {
 				o.store.Block.Cost += slotReadCost
 				sl, replica := s.GetSlot(number), movedReplica{s.ID, number, s.Config.ParsedRevision}
-				if sl != nil {
+				isFinished := sl != nil && sl.Phase == store.PhaseFinished
+				if sl != nil && !isFinished {
 					replica.revision = s.GetSlotRevision(sl)
 				}
-				if replica.revision != member.Revision || sl != nil && sl.Phase == store.PhaseFinished {
+				if replica.revision != member.Revision || isFinished && !s.IsScheduled() {
 					continue
 				}
 				if !replica.revision.Placement.Admits(target.Terms) {
@@ -57,6 +58,11 @@ func (o objectRules) listMovedReplicas(groups []*store.VolumeGroup, target *stor
 		}
 	}
 	return replicas
+}
+
+// omitJobs returns replicas without those of jobs. A move waits for those instead of stopping them, and only the scheduler starts them.
+func (o objectRules) omitJobs(replicas []movedReplica) []movedReplica {
+	return slices.DeleteFunc(slices.Clone(replicas), func(replica movedReplica) bool { return o.store.FindService(replica.serviceID).Config.Spec.GetJob() })
 }
 
 // listStandbyTasks returns the standby tasks of move that still exist.
@@ -113,6 +119,13 @@ func (c *taskController) assignStandbyTask(replica movedReplica, workerIndex uin
 	}
 	if template.GPUCount > 0 {
 		t.GPUMask = c.store.AllocateGPUs(t)
+	}
+	// t gets no Volumes, because it never mounts them, and so no writer waits for it.
+	for index := range replica.revision.Bindings {
+		if b := &replica.revision.Bindings[index]; b.IsShared {
+			markSharedVolume(t, b, c.store.ResolveMount(replica.revision, b, replica.slot).Instance)
+			c.store.Block.Cost++
+		}
 	}
 	c.store.Block.Cost += taskChangeCost + int(template.Demand.SpecKiB)
 	return c.store.WriteTask(nil, t).ID

@@ -89,6 +89,10 @@ func (s *simulation) checkMounts(w *store.Worker) {
 		if t.IsStopping() || s.fleet.store.IsBelowLevel5() || c.IsMigrating {
 			continue
 		}
+		if t.IsStandby() {
+			s.require(t.Volumes == nil && !s.fleet.store.ClassifyData(t.Template).IsPinned, "standby task %d has mounts of instances", t.ID)
+			continue
+		}
 		s.require(t.Volumes != nil || !s.fleet.store.ClassifyData(t.Template).IsStateful(), "task %d has no mounts", t.ID)
 		for _, mount := range t.Volumes.ListMounts() {
 			if mount.CopyId != 0 {

@@ -107,12 +107,12 @@ func (o currentMoveRules) checkAndAdvance(move *statepb.MoveRecord, target *stor
 	refusal = cmp.Or(refusal, o.reconcileStandbyTasks(next, replicas, refusal == ""))
 	switch {
 	case isCopying:
-		o.suspendIfReady(next, replicas, refusal, blockedServices)
+		o.suspendIfReady(next, o.omitJobs(replicas), refusal, blockedServices)
 	case refusal != "":
 		o.cancelMove(next, "worker "+target.Spec.GetName()+" can no longer take the tasks: "+refusal)
 	default:
 		o.commitMove(next)
-		o.startMovedReplicas(next, replicas, target.Index)
+		o.startMovedReplicas(next, o.omitJobs(replicas), target.Index)
 	}
 }
 
@@ -156,6 +156,9 @@ func (o currentMoveRules) suspendIfReady(move *statepb.MoveRecord, replicas []mo
 	case !hasConverged:
 	case refusal != "":
 		move.Obstacle = "worker " + target.Spec.GetName() + " cannot take the tasks yet: " + refusal
+	case previousJobWaitClockMs != 0 && o.explainStopObstacle(move, previousJobWaitClockMs) != "":
+		// A new standby task does not end the wait for the jobs, or else further ones would start.
+		move.Obstacle = o.explainUpdate(move, replicas, blockedServices)
 	default:
 		move.Obstacle = cmp.Or(o.explainUpdate(move, replicas, blockedServices), o.explainPreparation(move))
 	}
@@ -279,7 +282,7 @@ func (o currentMoveRules) startMovedReplicas(move *statepb.MoveRecord, replicas 
 func (o currentMoveRules) releaseReplicas(move *statepb.MoveRecord) {
 	o.reconcileStandbyTasks(store.CloneMove(move), nil, false)
 	source, _ := o.store.GetMoveWorkers(move)
-	for _, replica := range o.listMovedReplicas(o.listMovedGroups(move), source) {
+	for _, replica := range o.omitJobs(o.listMovedReplicas(o.listMovedGroups(move), source)) {
 		s := o.store.FindService(replica.serviceID)
 		sl := s.GetSlot(replica.slot)
 		if sl == nil || sl.TaskID != 0 {

@@ -202,9 +202,7 @@ func (o objectRules) prepareTask(t *store.Task, r *store.ParsedRevision) {
 			// Only a reader of shared volumes starts without a check of its affinity.
 			continue
 		case b.IsShared:
-			// Another worker may have created the volume. A plain one has no grant that would cover a volume made by hand.
-			t.AdoptedVolumeMask |= uint64(store.CountIf(b.Mount.UsesPlugin() || b.Mount.MountsDevice())) << b.Index
-			t.RequiredVolumeMask |= uint64(store.CountIf(resolved.Instance.GetIsUsed())) << b.Index
+			markSharedVolume(t, b, resolved.Instance)
 		case resolved.Instance == nil:
 			resolved.Instance = &statepb.InstanceRecord{Key: resolved.Key}
 			o.createInstance(resolved.Instance, o.store.GetWorkerOf(t.ID), false, false, t.Cause)
@@ -214,6 +212,13 @@ func (o objectRules) prepareTask(t *store.Task, r *store.ParsedRevision) {
 	}
 	t.Volumes = store.NewTaskVolumes(mounts)
 	o.store.Block.Cost += len(mounts)
+}
+
+// markSharedVolume sets the bits of t for the shared mount b of instance, which may be nil.
+func markSharedVolume(t *store.Task, b *store.Binding, instance *statepb.InstanceRecord) {
+	// Another worker may have created the volume. A plain one has no grant that would cover a volume made by hand.
+	t.AdoptedVolumeMask |= uint64(store.CountIf(b.Mount.UsesPlugin() || b.Mount.MountsDevice())) << b.Index
+	t.RequiredVolumeMask |= uint64(store.CountIf(instance.GetIsUsed())) << b.Index
 }
 
 func (objectRules) recordRelease(*store.Service, *store.Task) {}

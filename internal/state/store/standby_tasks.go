@@ -24,11 +24,14 @@ func (t *Task) IsStandby() bool { return t.Standby != StandbyNone }
 // HasStandbyTasks reports whether s has a standby task, which may be stopping.
 func (s *Service) HasStandbyTasks() bool { return s.Tasks.standby > 0 }
 
-// NewStandbyTemplate returns template with a tmpfs in place of each volume, because the target has no copy yet.
+// NewStandbyTemplate returns template with a tmpfs in place of each local volume, because the target has no copy yet. The shared ones
+// stay, so that the preparation fails without their plugin or host path. They get NoCopy, without which the engine would mount them beside their writer.
 func NewStandbyTemplate(template *Template) *Template {
 	taskSpec := template.Spec.CloneVT()
 	for index, mount := range taskSpec.GetContainer().GetMounts() {
-		if mount.ResolveVolumeScope() != api.MountScope_MOUNT_SCOPE_DISPOSABLE {
+		if scope := mount.ResolveVolumeScope(); scope == api.MountScope_MOUNT_SCOPE_SHARED {
+			mount.NoCopy = mount.Type == api.MountType_MOUNT_TYPE_VOLUME
+		} else if scope != api.MountScope_MOUNT_SCOPE_DISPOSABLE {
 			taskSpec.Container.Mounts[index] = &api.Mount{Type: api.MountType_MOUNT_TYPE_TMPFS, Target: mount.Target}
 		}
 	}

@@ -1,0 +1,14 @@
+# TASK-255: a move committed to a worker that lacked the replica's shared volume
+
+**Found by** an independent tester of the operator's tools (a model), on real processes.
+
+**How it showed.** A service had a named volume and a shared one. A drain moved it to a worker without that plugin or host path. The healthy replica stopped, and every start on the target failed.
+
+**Cause.** The standby task had a tmpfs in place of every volume, although a shared one needs no copy.
+
+**Fix.** The standby task keeps the shared mounts, and the same bits for their adoption and existence as a replica. A missing plugin, volume or host path then fails its preparation, which cancels the move before any stop.
+Those mounts have `nocopy`. Otherwise the engine would mount the volume to fill it from the image, and could attach a disk that the source still writes.
+
+**Cost.** A cancelled move leaves the definition of the shared volume in the target's engine.
+
+**Tests.** `TestMoveStopsNoTaskWhoseSharedVolumeItsTargetLacks` and `TestStandbyTaskNeitherCreatesNorFillsAUsedSharedVolume`.
