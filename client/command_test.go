@@ -122,6 +122,29 @@ func TestRestartAndReconfigurationRefuseNothing(t *testing.T) {
 	})
 }
 
+// CLIENT-103: each stop is shorter than the ready timeout, and follows before the backlog of the previous one has expired.
+func TestRecurringStopsDoNotLetACommandWaitWithoutABound(t *testing.T) {
+	runFakeCluster(t, func(t *testing.T, f *fakeCluster) {
+		f.update(func() { f.held = true })
+		c := f.dial()
+		var last *Pending
+		for range 2 * fakeCredits {
+			last = c.Submit(newScale("backlog"))
+		}
+		startedAt := time.Now()
+		for range 8 {
+			time.Sleep(2 * time.Second)
+			f.stopManagers(0, 1, 2, 3)
+			time.Sleep(time.Second)
+			f.startManagers(0, 1, 2, 3)
+		}
+		outcome := last.Wait(t.Context())
+		if wait := outcome.ResolvedAt.Sub(startedAt); !errors.Is(outcome.Err, ErrOverloaded) || wait < DefaultReadyTimeout || wait > 2*DefaultReadyTimeout+time.Second {
+			t.Errorf("a command beyond the credits gives %v after %s", outcome.Err, wait)
+		}
+	})
+}
+
 func TestSessionRotationKeepsSendOrder(t *testing.T) {
 	runFakeCluster(t, func(t *testing.T, f *fakeCluster) {
 		c := f.dial(WithSessionLifetime(4 * time.Second))

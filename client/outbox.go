@@ -140,6 +140,13 @@ func (c *Client) takeBatch(now time.Time) (batch []*Pending, commands []*api.Sig
 		o.blockedSince, o.backlogDeadline = time.Time{}, time.Time{}
 		return nil, nil
 	}
+	if !c.waitForCredits && !o.backlogDeadline.IsZero() {
+		// Each stop renews backlogDeadline, but a command waits only for one stop and one backlog.
+		maxWait := 2 * c.readyTimeout
+		if count := o.countOverdue(now, maxWait); count > 0 {
+			c.refuseQueued(count, fmt.Errorf("%w: the command has waited for credits for %s", ErrOverloaded, maxWait))
+		}
+	}
 	granted, ready := c.epoch.getSendGrant(now)
 	if !ready || !o.clock.acceptClock(granted.clockMs, now) || !c.prepareSession(granted.clockMs) {
 		c.refuseOverdue(now, ready)
@@ -218,10 +225,7 @@ func (c *Client) refuseOverdue(now time.Time, ready bool) {
 	if now.Sub(o.blockedSince) < c.readyTimeout {
 		return
 	}
-	count := 0
-	for count < len(o.queue) && now.Sub(o.queue[count].submittedAt) >= c.readyTimeout {
-		count++
-	}
+	count := o.countOverdue(now, c.readyTimeout)
 	switch {
 	case ready && !o.clock.jumpedAt.IsZero():
 		c.refuseQueued(count, errClockJumped)
@@ -230,6 +234,14 @@ func (c *Client) refuseOverdue(now time.Time, ready bool) {
 	case count > 0:
 		c.refuseQueued(count, c.epoch.explainUnready(now))
 	}
+}
+
+// countOverdue returns the number of queued commands that have waited for at least timeout.
+func (o *outbox) countOverdue(now time.Time, timeout time.Duration) (count int) {
+	for count < len(o.queue) && now.Sub(o.queue[count].submittedAt) >= timeout {
+		count++
+	}
+	return count
 }
 
 // refuseQueued refuses the first count queued commands.
