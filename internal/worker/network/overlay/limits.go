@@ -45,6 +45,8 @@ const (
 	senderQueryInterval = 200 * time.Millisecond
 	// confirmationMargin is the time from the last sender's confirmation to the stop signal. It is the TTL of a DNS response.
 	confirmationMargin = time.Second
+	// formerEndpointLifetime is the TTL of a DNS response, and the time for a client's first retransmissions.
+	formerEndpointLifetime = 4 * time.Second
 	// maxViewDelay is how late a worker with a lease can learn of a change: the longest delay of a heartbeat's reply, and two polls.
 	maxViewDelay = 5 * time.Second
 

@@ -59,6 +59,9 @@ func (p *planner) planName(name directory.Selection, services *directory.Node, i
 	if name.Name == directory.InternalName || name.Name == directory.GuestsName {
 		return
 	}
+	if name.IsNetwork() {
+		p.retainFormerEndpoints(name.Scope, p.names[name], services)
+	}
 	if isKnown {
 		p.names[name] = services
 	} else {

@@ -159,6 +159,7 @@ func (d *dataPath) applyEndpointChanges(changes inputs) {
 	if changes.view != nil {
 		d.planner.applyView(changes.view)
 	}
+	d.planner.expireFormerEndpoints(time.Now())
 	d.planner.setViewCompleteness(changes.isViewComplete)
 }
 

@@ -8,6 +8,7 @@ import (
 	"net/netip"
 	"slices"
 	"strconv"
+	"time"
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
@@ -44,6 +45,8 @@ type planner struct {
 	// networkIDs numbers the networks for the sets, so that no text of a spec reaches nft.
 	networkIDs     map[string]int
 	usedNetworkIDs map[int]bool
+	// formerEndpoints holds when the elements of each owner expire.
+	formerEndpoints map[formerEndpointOwner]time.Time
 }
 
 // networkState is what the worker knows of a network that it has fetched.
@@ -62,7 +65,7 @@ func newPlanner(setElement func(nftables.Element, *string), setRecord func(resol
 		elements: elements, records: newEntries(setRecord), balancers: newBalancers(elements),
 		tasks: map[uint64]*localTask{},
 		names: map[directory.Selection]*directory.Node{}, networks: map[string]networkState{},
-		networkIDs: map[string]int{}, usedNetworkIDs: map[int]bool{},
+		networkIDs: map[string]int{}, usedNetworkIDs: map[int]bool{}, formerEndpoints: map[formerEndpointOwner]time.Time{},
 	}
 	p.balancers.getNetworkID = p.getNetworkID
 	return p
