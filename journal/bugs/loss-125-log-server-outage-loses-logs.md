@@ -16,8 +16,21 @@ Keeping the container until the server returns would need no files. Each restart
 
 **Cost.** The agent depends on the name and the format of the engine's cache, which were tested with release 20.10. If the files have another name, it retries as before.
 
-**What remains.** An agent with neither root nor `CAP_DAC_OVERRIDE`, or without the engine's data directory, still loses the unread lines after a longer outage. `TestOutputOutlastsALongOutageOfTheLogServer` is expected to fail.
-The engine does not cache a line that the log driver has failed to send, so the lines that a task writes during the outage reach neither the server nor the agent.
-That also holds for an agent that is root, and `service logs` has no warning. An independent tester of volumes and logs (a model) found 201 of 300 lines, and all of them with the option `mode=non-blocking`.
-`TestOutputThatATaskWritesWhileItsLogServerIsDownIsKept` is expected to fail. No fix was built. That mode cannot be the default, because its buffer drops lines for a slow server, and a task can make it
-[exceed its size](../../docs/internals/docker-driver.md#probes-and-logs). The agent would have to read each task's output beside the log driver.
+**Second fix, for the lines of the outage.** The engine does not cache a line that the log driver has failed to send, so those lines reached neither the server nor the agent, and `service logs` had no warning.
+An independent tester of volumes and logs (a model) found 201 of 300 lines. A `log-collector` now attaches to the container before its start, and writes the task's log beside the log driver. The log then depends on neither the server nor
+the engine's files, so this also covers an agent without privileges.
+
+The mode `non-blocking` has a complete cache, but cannot be the default: its buffer drops lines for a slow server, and a task can make it [exceed its size](../../docs/internals/docker-driver.md#probes-and-logs).
+An attachment in the agent itself would block the task while the agent is paused, and lose lines at each restart.
+
+`TestOutputThatATaskWritesWhileItsLogServerIsDownIsKept` fails without the collector. `TestLogOfATaskWithALogServerHasEachLineOnceAcrossRestarts` and `TestKillOfTheLogCollectorLeavesAGapAndTheLaterLines` check the change to the cache,
+and `TestAgentReadsTheEngineCacheWhileTheLogServerIsDown` now checks the first fix.
+
+Each task with a log server costs one process, with about 7 MB of private memory. A collector that is stopped blocks its task after about 1 MB of output. The timestamps are those of the collector. A kill of the collector, or a power loss, marks a gap, at which
+lines can also repeat. An agent that returns to release 0.5.0 copies the lines of a running collector a second time.
+
+**What remains.** The attachment ends with the engine. After a live restore, or a kill of the collector, the rest of that container's output comes from the cache, with both earlier faults: it lacks the lines of an outage, and an agent
+that cannot read its files loses the unread lines if the server is down for 2 minutes after the exit. `TestOutputOfAnOutageOfTheLogServerAfterALiveRestoreIsKept` and `TestOutputOutlastsALongOutageOfTheLogServer` are expected to fail.
+
+A second attachment was rejected by reading. The engine passes the waiting output to the log driver before it serves any request, so the cache must supply that part. The attachment has neither timestamps nor offsets, so the two could be
+joined only by guessing from their content. A busy task would get a gap or repeated lines at each live restore, where its log is now exact.

@@ -9,4 +9,7 @@ keeps its default of five files of 20 MB.
 
 **Open.** The options still have no effect. The rejection of `cache-disabled` still recommends `cache-max-size`; released feature levels must keep that text.
 
+The cache reads only `max-size` and `max-file`, which the engine rejects for a remote log driver, so no request can set its limits. The engine's current source still passes the options unchanged.
+The collector of [LOSS-125](loss-125-log-server-outage-loses-logs.md) could replace the cache, but the output around each live restore would then be missing from `service logs`. A smaller use of the disk is not worth that loss.
+
 **Test.** `TestSettingWithoutEffectGetsANotice` checks the notice. `scripts/reproduce TASK-215` runs `log-cache-ignores-limits.sh`, which is expected to fail.

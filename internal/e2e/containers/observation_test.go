@@ -1,17 +1,24 @@
 package containers
 
 import (
+	"fmt"
 	"io"
 	"net"
+	"os"
 	"path/filepath"
+	"slices"
 	"strings"
+	"syscall"
 	"testing"
 
+	"github.com/moby/moby/client"
+	"github.com/prometheus/procfs"
 	"github.com/samber/lo"
 	"github.com/stretchr/testify/require"
 
 	"github.com/quorate/quorate/internal/verify/knownissue"
 	"github.com/quorate/quorate/internal/verify/lab/byzantine"
+	"github.com/quorate/quorate/internal/verify/testcluster"
 )
 
 func TestLogDriversAndStatisticsBesideAManagerThatForgesStatus(t *testing.T) {
@@ -39,6 +46,15 @@ func TestLogDriversAndStatisticsBesideAManagerThatForgesStatus(t *testing.T) {
 }
 
 func TestOutputOfATaskThatExitsWhileItsLogServerIsDownIsKept(t *testing.T) {
+	checkExitWithoutLogServer(t, "")
+}
+
+// A task with this mode has no collector.
+func TestAgentReadsTheEngineCacheWhileTheLogServerIsDown(t *testing.T) {
+	checkExitWithoutLogServer(t, " --log-opt mode=non-blocking")
+}
+
+func checkExitWithoutLogServer(t *testing.T, flags string) {
 	f := newFixture(t, 1)
 	f.pushBusybox()
 	socketPath := filepath.Join(t.TempDir(), "s")
@@ -47,7 +63,7 @@ func TestOutputOfATaskThatExitsWhileItsLogServerIsDownIsKept(t *testing.T) {
 	f.expectSuccess("grant add report log-driver:syslog", "")
 	// The second line has several parts in the engine's cache.
 	f.expectExitCode("quorate service create --name report --update-monitor 100ms --restart-condition none --log-driver syslog --log-opt syslog-address=unixgram://"+socketPath+
-		` REGISTRY/busybox sh -c 'echo first; printf "%040000d\n" 7; echo error >&2; until [ -e /tmp/exit ]; do sleep 0.1; done; exit 3'`, 0, "")
+		flags+` REGISTRY/busybox sh -c 'echo first; printf "%040000d\n" 7; echo error >&2; until [ -e /tmp/exit ]; do sleep 0.1; done; exit 3'`, 0, "")
 	require.NoError(t, syslog.Close())
 	_ = f.newShellCommand("quorate task exec report.1 sh -c ': >/tmp/exit'").Run()
 	f.waitForOutput("service ps report", "exit status 3")
@@ -67,7 +83,93 @@ func TestOutputThatATaskWritesWhileItsLogServerIsDownIsKept(t *testing.T) {
 	require.NoError(t, syslog.Close())
 	_ = f.newShellCommand("quorate task exec report.1 sh -c ': >/tmp/exit'").Run()
 	f.waitForOutput("service ps report", "exit status 3")
-	output, err := f.runCommand("service logs --raw report")
-	require.NoError(t, err)
-	knownissue.ExpectFailure(t, "LOSS-125", lo.Validate(strings.Contains(output, "last"), "the log is %q, expected the line of the outage too", output))
+	f.expectExitCode("quorate service logs --raw report", 0, "^first\nlast\n$")
+}
+
+// startNumberedLog starts a task with a log server. printNumbers returns once it has printed 300 numbers from first.
+func startNumberedLog(t *testing.T, flags string) (_ *machine, printNumbers func(first int), readNumbers func() string, server io.Closer) {
+	t.Parallel()
+	n, _ := startNetwork(t, testcluster.Options{})
+	n.engineArguments = []string{"--live-restore"}
+	m := n.addMachines(1, executablePath)[0]
+	m.pushBusybox()
+	socketPath := filepath.Join(t.TempDir(), "s")
+	syslog := lo.Must(net.ListenPacket("unixgram", socketPath))
+	t.Cleanup(func() { _ = syslog.Close() })
+	go func() { _, _ = io.Copy(io.Discard, syslog.(*net.UnixConn)) }()
+	m.expectSuccess("grant add report log-driver:syslog", "")
+	m.expectExitCode("quorate service create --name report --update-monitor 100ms "+flags+" --log-driver syslog --log-opt syslog-address=unixgram://"+socketPath+
+		` REGISTRY/busybox sh -c 'while sleep 0.05; do [ -s /tmp/first ] && read n </tmp/first && busybox seq $n $((n+299)) && busybox rm /tmp/first; done'`, 0, "")
+	pid := lo.Must(m.engine.ContainerInspect(t.Context(), m.listContainers("report")[0].ID, client.ContainerInspectOptions{})).Container.State.Pid
+	printNumbers = func(first int) {
+		path := fmt.Sprintf("/proc/%d/root/tmp/first", pid)
+		require.NoError(t, os.WriteFile(path, fmt.Appendln(nil, first), 0o600))
+		m.waitUntil("the output", func() bool { _, err := os.Stat(path); return err != nil })
+	}
+	return m, printNumbers, func() string {
+		output, _ := m.newShellCommand("quorate service logs --raw report 2>/dev/null").Output()
+		return strings.ReplaceAll(string(output), "\r", "")
+	}, syslog
+}
+
+func formatNumbers(count int) string {
+	return strings.Join(lo.Map(lo.Range(count), func(number, _ int) string { return fmt.Sprintln(number) }), "")
+}
+
+func TestLogOfATaskWithALogServerHasEachLineOnceAcrossRestarts(t *testing.T) {
+	for name, flags := range map[string]string{"pipes": "", "terminal": "--tty"} {
+		t.Run(name, func(t *testing.T) {
+			m, printNumbers, readNumbers, _ := startNumberedLog(t, flags)
+			expectLines := func(count int) {
+				m.waitUntil(fmt.Sprint(count, " lines"), func() bool { return strings.Contains(readNumbers(), fmt.Sprintln(count-1)) })
+				require.Equal(t, formatNumbers(count), readNumbers())
+				m.expectSuccess("service logs report", "")
+			}
+			printNumbers(0)
+			expectLines(300)
+			m.killAgent()
+			printNumbers(300)
+			m.startAgent()
+			expectLines(600)
+			require.NoError(t, m.engine.Stop())
+			printNumbers(600)
+			require.NoError(t, m.engine.Start())
+			printNumbers(900)
+			expectLines(1200)
+			m.killAgent()
+			printNumbers(1200)
+			m.startAgent()
+			expectLines(1500)
+		})
+	}
+}
+
+func TestKillOfTheLogCollectorLeavesAGapAndTheLaterLines(t *testing.T) {
+	m, printNumbers, readNumbers, _ := startNumberedLog(t, "")
+	printNumbers(0)
+	m.waitUntil("the first lines", func() bool { return readNumbers() == formatNumbers(300) })
+	collectors := lo.Filter(lo.Must(procfs.AllProcs()), func(process procfs.Proc, _ int) bool {
+		arguments, _ := process.CmdLine()
+		log, _ := os.Readlink(fmt.Sprintf("/proc/%d/fd/4", process.PID))
+		return slices.Contains(arguments, "log-collector") && strings.HasPrefix(log, m.nodes.GetPath(m.name))
+	})
+	require.Len(t, collectors, 1)
+	require.NoError(t, syscall.Kill(collectors[0].PID, syscall.SIGKILL))
+	printNumbers(300)
+	m.waitUntil("the later lines", func() bool { return strings.HasSuffix(readNumbers(), formatNumbers(600)[len(formatNumbers(300)):]) })
+	require.True(t, strings.HasPrefix(readNumbers(), formatNumbers(300)))
+	m.expectExitCode("quorate service logs report >/dev/null", 1, "1 gaps")
+}
+
+func TestOutputOfAnOutageOfTheLogServerAfterALiveRestoreIsKept(t *testing.T) {
+	m, printNumbers, readNumbers, server := startNumberedLog(t, "--stop-grace-period 1s")
+	require.NoError(t, m.engine.Stop())
+	require.NoError(t, m.engine.Start())
+	printNumbers(0)
+	m.waitUntil("the first lines", func() bool { return readNumbers() == formatNumbers(300) })
+	require.NoError(t, server.Close())
+	printNumbers(300)
+	m.expectSuccess("service scale report=0", "")
+	output := readNumbers()
+	knownissue.ExpectFailure(t, "LOSS-125", lo.Validate(output == formatNumbers(600), "the log has %d of 600 lines", strings.Count(output, "\n")))
 }

@@ -18,7 +18,7 @@ import (
 	"github.com/quorate/quorate/api"
 )
 
-// convertSpec returns the engine's description of a task's container, without its record, its files and its network.
+// convertSpec returns the engine's description of a task's container, without its record, its files and its network. It sets r.HasLogServer.
 func (d *Driver) convertSpec(r *record, spec *api.TaskSpec, image *localImage) (client.ContainerCreateOptions, error) {
 	settings := cmp.Or(spec.Container, &api.ContainerSpec{})
 	if len(settings.Hostname) > maxHostnameBytes {
@@ -39,6 +39,7 @@ func (d *Driver) convertSpec(r *record, spec *api.TaskSpec, image *localImage) (
 	config.Labels[serviceLabel], config.Labels[taskLabel] = r.Service, strconv.FormatUint(r.ID, 10)
 	host := convertHostConfig(settings)
 	host.LogConfig = convertLogging(cmp.Or(settings.Logging, d.config.DefaultLogging))
+	r.HasLogServer = hasLogServer(host.LogConfig)
 	var err error
 	for _, server := range settings.DnsServers {
 		address, parseErr := netip.ParseAddr(server)

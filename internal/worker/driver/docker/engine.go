@@ -123,6 +123,12 @@ func (d *Driver) dialEngine(ctx context.Context) (net.Conn, error) {
 	return (&net.Dialer{}).DialContext(ctx, "unix", strings.TrimPrefix(d.config.Host, "unix://"))
 }
 
+// newClientOnConnection returns a client for one request that takes connection over.
+func (d *Driver) newClientOnConnection(connection net.Conn) (*client.Client, error) {
+	return client.New(client.WithHost(d.config.Host), client.WithAPIVersion(d.getEngine().ClientVersion()),
+		client.WithDialContext(func(context.Context, string, string) (net.Conn, error) { return connection, nil }))
+}
+
 // findEngineProcessID returns the process that serves connection, or 0.
 func findEngineProcessID(connection net.Conn) int {
 	pid, _ := gate.GetPeerProcessID(connection.(*net.UnixConn))

@@ -163,8 +163,7 @@ func (p *execProcess) attachThroughRelay(ctx context.Context, size client.Consol
 			return err
 		}
 	}
-	relayed, err := client.New(client.WithHost(d.config.Host), client.WithAPIVersion(d.getEngine().ClientVersion()),
-		client.WithDialContext(func(context.Context, string, string) (net.Conn, error) { return p.relay, nil }))
+	relayed, err := d.newClientOnConnection(p.relay)
 	if err != nil {
 		return err
 	}

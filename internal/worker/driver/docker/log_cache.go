@@ -19,6 +19,8 @@ import (
 	"github.com/moby/moby/api/pkg/stdcopy"
 	"github.com/moby/moby/client"
 	"google.golang.org/protobuf/encoding/protowire"
+
+	"github.com/quorate/quorate/internal/worker/driver/logstore"
 )
 
 // The engine caches what it sends to a log server. It starts the log driver again to read the cache of a stopped container, which fails
@@ -29,7 +31,7 @@ const (
 	// maxLogEntryBytes is far above maxMessageBytes.
 	maxLogEntryBytes = 1 << 20
 	// engineTimestampLayout is that of the engine's responses.
-	engineTimestampLayout = "2006-01-02T15:04:05.000000000Z "
+	engineTimestampLayout = logstore.TimestampLayout
 )
 
 // The field numbers of an entry, and of the metadata of a long line's part.

@@ -2,6 +2,7 @@ package docker
 
 import (
 	"maps"
+	"slices"
 
 	"github.com/moby/moby/api/types/container"
 
@@ -26,4 +27,9 @@ func convertLogging(logging *api.Logging) container.LogConfig {
 	}
 	maps.Copy(options, convertLabels(logging.Options))
 	return container.LogConfig{Type: logging.ResolveDriver(), Config: options}
+}
+
+// hasLogServer reports whether the engine caches a line only after a server has taken it.
+func hasLogServer(config container.LogConfig) bool {
+	return !slices.Contains([]string{"local", "json-file", "journald", "none"}, config.Type) && config.Config["mode"] != "non-blocking"
 }

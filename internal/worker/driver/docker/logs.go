@@ -21,6 +21,7 @@ import (
 
 	"github.com/quorate/quorate/internal/wire/tasklog"
 	"github.com/quorate/quorate/internal/worker/driver"
+	"github.com/quorate/quorate/internal/worker/driver/docker/logcollector"
 	"github.com/quorate/quorate/internal/worker/driver/logstore"
 )
 
@@ -46,6 +47,8 @@ type outputCursor struct {
 	mutex  sync.Mutex
 	// hasCopied is false until the other fields describe the end of the log file, which an earlier agent may have written.
 	hasCopied bool
+	// collected is the part of the log that a collector has written. It is zero without one.
+	collected logcollector.End
 	// hasGap is set if output may be missing before the next message.
 	hasGap bool
 	// positions holds those of stdout and stderr.
@@ -99,6 +102,9 @@ func (d *Driver) copyOutput(ctx context.Context, t *task) error {
 	d.mutex.Lock()
 	hasExited := t.status.Exited
 	d.mutex.Unlock()
+	if isCollected, err := d.checkCollector(ctx, t, hasExited); isCollected || err != nil {
+		return err
+	}
 	startedAt, setback := time.Now().Round(0), d.clock.measureSetback()
 	options := client.ContainerLogsOptions{ShowStdout: true, ShowStderr: true, Timestamps: true}
 	if last := cursor.lastStream; last != nil {
@@ -113,6 +119,9 @@ func (d *Driver) copyOutput(ctx context.Context, t *task) error {
 		cursor.skippedCount = last.messageCount
 	} else {
 		cursor.skippedCount, cursor.copiedAt, cursor.setback = 0, startedAt, setback
+		if collectedUntil := cursor.collected.Time; !collectedUntil.IsZero() {
+			options.Since = collectedUntil.Format(time.RFC3339Nano)
+		}
 	}
 	err := d.appendMessages(ctx, t, options, hasExited)
 	if err == nil && cursor.skippedCount > 0 {
@@ -275,7 +284,7 @@ func (c *outputCursor) newStreamWriter(stream int, output *bufio.Writer) writerF
 		prefix, text, _ := bytes.Cut(message, []byte{' '})
 		timestamp, err := time.Parse(time.RFC3339Nano, string(prefix))
 		switch {
-		case err != nil:
+		case err != nil || c.lastStream == nil && !timestamp.After(c.collected.Time):
 			return
 		case c.skippedCount > 0:
 			if position == c.lastStream && timestamp.Equal(position.timestamp) {

@@ -37,10 +37,10 @@ func (s *lineScanner) scanPart(part []byte) (timestamp string) {
 }
 
 // truncateToLastLine cuts file, the log of t, back to the last complete line that its container has written, and returns that line.
-// Without one, it cuts file back to the output of earlier runs.
+// Without one, it cuts file back to the output of earlier runs and of the collector.
 func (d *Driver) truncateToLastLine(t *task, file *os.File) (last logEnd, err error) {
 	size := d.claimLog(t.getIdentity())
-	keptSize := min(size, t.LogOffset)
+	keptSize := min(size, max(t.LogOffset, t.output.collected.LogSize))
 	var scanner lineScanner
 	for offset := keptSize; offset < size; {
 		var data []byte

@@ -56,6 +56,8 @@ type record struct {
 	WasHealthy bool `json:"was_healthy,omitempty"`
 	// LogOffset is the size of the task's log at the creation of the container, if the task has run before.
 	LogOffset int64 `json:"log_offset,omitempty"`
+	// HasLogServer is the result of hasLogServer. Releases up to 0.5.0 omit it.
+	HasLogServer bool `json:"has_log_server,omitempty"`
 	// HasInitGate is set if the gate remains as the container's init.
 	HasInitGate bool `json:"has_init_gate,omitempty"`
 	// BootID and EngineInstance are those with which the container was started or, in saveRecord's copy, last seen

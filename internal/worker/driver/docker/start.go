@@ -137,6 +137,11 @@ func (d *Driver) requestStart(ctx context.Context, t *task) error {
 
 func (d *Driver) startContainer(ctx context.Context, t *task, mayStart func() bool) startResult {
 	d.registerHostTask(t)
+	if t.HasLogServer {
+		if err := d.startCollector(ctx, t); err != nil {
+			d.config.Logger.Warn("a task's log will lack the lines of an outage of its log server", "task", t.ID, "error", err)
+		}
+	}
 	if t.command == nil {
 		return d.startWithoutGate(ctx, t, mayStart)
 	}

@@ -22,6 +22,8 @@ const (
 	recordFile stateFileKind = ".json"
 	// runFile holds the gate.Record of a container with a gate.
 	runFile stateFileKind = ".run"
+	// collectorFile is the state file of a logcollector.
+	collectorFile stateFileKind = ".collector"
 	// The other files are empty, so they need no free block. The last two keep the result of inferOutcome.
 	healthyFile     stateFileKind = ".healthy"
 	completedFile   stateFileKind = ".completed"
@@ -83,7 +85,7 @@ func (d *Driver) loadRecords() (records map[string]record, isComplete bool, _ er
 
 // removeStateFiles begins with recordFile, without which the next driver ignores the others.
 func (d *Driver) removeStateFiles(t *task) {
-	for _, kind := range []stateFileKind{recordFile, runFile, healthyFile, completedFile, interruptedFile} {
+	for _, kind := range []stateFileKind{recordFile, runFile, collectorFile, healthyFile, completedFile, interruptedFile} {
 		if err := os.Remove(d.getStatePath(t.containerID, kind)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			d.config.Logger.Error("cannot remove the stored state of a task", "task", t.ID, "error", err)
 		}

@@ -16,8 +16,11 @@ import (
 // The timestamps in a log do not count toward MaxLogBytes. Its size therefore does not tell its oldest retained byte,
 // which is the first after the hole.
 
-// TimestampBytes is the length of the prefix of each line.
-const TimestampBytes = len("2006-01-02T15:04:05.000000000Z ")
+// TimestampLayout is the format of the prefix of each line, and TimestampBytes is its length.
+const (
+	TimestampLayout = "2006-01-02T15:04:05.000000000Z "
+	TimestampBytes  = len(TimestampLayout)
+)
 
 // scanBytes is the size of each read in the search for the oldest byte.
 const scanBytes = 64 << 10

@@ -1,0 +1,102 @@
+// Package logcollector is a process that appends the output of one container to its task's log, beside the container's log driver.
+//
+// The engine caches a line only after its log driver has sent it, so the cache lacks the lines of an outage of the log server. An attached
+// client gets them all. It blocks the container if it does not read, so it is a process that outlasts a pause or a restart of the agent.
+//
+// A program that imports the package runs as a collector, and not as itself, if its first argument is programName.
+package logcollector
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"os"
+	"os/exec"
+	"strconv"
+	"syscall"
+	"time"
+
+	"github.com/moby/moby/api/pkg/stdcopy"
+)
+
+// The last argument of a collector says whether the container has a terminal.
+const (
+	programName = "log-collector"
+
+	engineDescriptor, logDescriptor, stateDescriptor = 3, 4, 5
+	// removalPollInterval is the time between the checks that the state file exists. The engine does not end the stream of a container
+	// that is removed before its start.
+	removalPollInterval = 5 * time.Second
+)
+
+func init() {
+	if len(os.Args) == 0 || os.Args[0] != programName {
+		return
+	}
+	state := os.NewFile(stateDescriptor, "state")
+	go exitAfterRemoval(state)
+	// os.Exit would run the exit hooks of the race detector and of coverage. After an error, the state file has no End.
+	if collectOutput(os.NewFile(engineDescriptor, "engine"), os.NewFile(logDescriptor, "log"), state, os.Args[len(os.Args)-1] == "true") != nil {
+		syscall.Exit(1)
+	}
+	syscall.Exit(0)
+}
+
+// Start starts the collector of engine, which is attached to a container that has not started. It appends to log, and runs until the
+// stream ends or the file at statePath is removed. Start does nothing if a collector of that file runs.
+func Start(engine *net.UnixConn, log *os.File, statePath string, hasTerminal bool) error {
+	state, err := os.OpenFile(statePath, os.O_RDWR|os.O_CREATE, 0o600)
+	if err != nil {
+		return err
+	}
+	defer state.Close()
+	if isLocked, err := lockState(state); isLocked || err != nil {
+		return err
+	}
+	stream, err := engine.File()
+	if err == nil {
+		defer stream.Close()
+		err = state.Truncate(0)
+	}
+	command := &exec.Cmd{
+		Path: "/proc/self/exe", Args: []string{programName, strconv.FormatBool(hasTerminal)}, Env: []string{"GOMAXPROCS=1"}, Dir: "/",
+		ExtraFiles: []*os.File{stream, log, state}, SysProcAttr: &syscall.SysProcAttr{Setsid: true},
+	}
+	if err == nil {
+		err = command.Start()
+	}
+	if err != nil {
+		return errors.Join(fmt.Errorf("start %s: %w", programName, err), os.Remove(statePath))
+	}
+	go command.Wait() //nolint:errcheck // The state file has the outcome.
+	return nil
+}
+
+func exitAfterRemoval(state *os.File) {
+	for range time.Tick(removalPollInterval) {
+		if info, err := state.Stat(); err == nil && info.Sys().(*syscall.Stat_t).Nlink == 0 {
+			syscall.Exit(1)
+		}
+	}
+}
+
+func collectOutput(engine io.Reader, log, state *os.File, hasTerminal bool) error {
+	writer := &lineWriter{log: log}
+	// A stream ends with an error if the engine is killed. It is complete up to there.
+	if hasTerminal {
+		_, _ = io.Copy(writer.getStream(0), engine)
+	} else {
+		_, _ = stdcopy.StdCopy(writer.getStream(0), writer.getStream(1), engine)
+	}
+	end := End{Time: time.Now()}
+	err := writer.finishLog()
+	if err == nil {
+		end.LogSize, err = log.Seek(0, io.SeekEnd)
+	}
+	if err != nil {
+		return err
+	}
+	_, err = state.Write(end.Encode())
+	return err
+}
