@@ -128,9 +128,6 @@ func (n *Node) receivePing(arrivedAt time.Time, peer int, message *peerpb.PeerMe
 	}
 	n.policy.RecordPing(arrivedAt, peer, ping.Voting)
 	n.recordEcho(arrivedAt, peer, ping)
-	if len(ping.RejoinNonce) > 0 {
-		n.abandonRejoinIfFaulty(peer)
-	}
 	state.source.recordHeight(arrivedAt, ping.Height, n.getCommittedHeight())
 	n.receiveSnapshotHeights(peer, ping)
 	n.receiveManifestSignature(peer, ping.ManifestSignature)

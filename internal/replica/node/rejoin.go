@@ -99,20 +99,6 @@ func (n *Node) beginRejoin(epoch uint64, reason string) {
 	}
 }
 
-// abandonRejoinIfFaulty follows a ping of a rejoining peer. Two rejoins leave no quorum, so neither could end. If evidence
-// names this manager, it is the one faulty manager, whose signatures cannot affect safety. It continues only from a stale
-// journal and not from a lost one, in case there is evidence against the peer too.
-func (n *Node) abandonRejoinIfFaulty(peer int) {
-	if n.journal.rejoinEpoch != n.trust.Current().Epoch() || !n.isCoreCurrent() {
-		return
-	}
-	isProvenFaulty := n.hasEvidence(&api.Evidence{Epoch: n.trust.Current().Epoch(), Signer: uint32(n.signer.Index)})
-	if hasJournal := n.core.History().LastBlockVoteView != 0; isProvenFaulty && hasJournal {
-		n.config.Logger.Warn("the replica votes without a rejoin, because it is proven faulty and a peer's rejoin needs its votes", "peer", peer)
-		n.journal.rejoinEpoch, n.journal.mustWrite = 0, true
-	}
-}
-
 // renewNonce draws the nonce of a rejoin. A jump to a snapshot needs a new one, because it may pass the old one.
 func (n *Node) renewNonce() error {
 	_, err := io.ReadFull(n.config.Random, n.recovery.nonce[:])

@@ -25,6 +25,8 @@ type checker struct {
 	// final holds one checkpoint for each height. For a reconfiguration it is that of any block that repeats it.
 	final   map[uint64]certificate.Checkpoint
 	highest certificate.Checkpoint
+	// expectedEvidence is nil, or the evidence that a scenario has made against an honest manager.
+	expectedEvidence *api.Evidence
 	// endedEpoch is the newest epoch whose reconfiguration is final.
 	endedEpoch uint64
 	// firstBlocks and certifiedBlocks are the newest that have an honest vote, and that can have a commit certificate.

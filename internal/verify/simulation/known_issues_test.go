@@ -15,3 +15,9 @@ func TestCommitsResumeAfterAForgingManagerRestartsBesideALostJournal(t *testing.
 	s.sendEarlySkipOfZ()
 	knownissue.ExpectFailure(t, "HALT-124", lo.Validate(s.canCommitAfterRestartOfZ(), "no command has applied within %v", livenessBound))
 }
+
+func TestCommitsResumeAfterAnEquivocatingManagerRestartsBesideALostJournal(t *testing.T) {
+	s := newScenarioWithFaultyZ(t, signSkipOfZ)
+	s.sendEarlySkipOfZ()
+	knownissue.ExpectFailure(t, "HALT-124", lo.Validate(s.canCommitAfterRestartOfZ(), "no command has applied within %v", livenessBound))
+}

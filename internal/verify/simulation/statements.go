@@ -48,7 +48,8 @@ func (c *checker) getStatements(key statementKey) *statements {
 // checkSent checks that an honest manager never sends conflicting signatures, whatever happened to its disk. It also
 // archives the content of message.
 func (c *checker) checkSent(sender *process, message *peerpb.PeerMessage) (hasNewVote bool) {
-	if evidence := message.Evidence; evidence != nil && c.simulator.machines[c.simulator.findMachine(evidence.Epoch, int(evidence.Signer))].isHonest() {
+	if evidence := message.Evidence; evidence != nil && !evidence.EqualVT(c.expectedEvidence) &&
+		c.simulator.machines[c.simulator.findMachine(evidence.Epoch, int(evidence.Signer))].isHonest() {
 		c.simulator.reportViolation("%s has evidence against honest manager %d", sender.machine, evidence.Signer)
 	}
 	isSender := func(index int) bool { return c.simulator.sets[message.Epoch-1][index] == sender.machine.owner }

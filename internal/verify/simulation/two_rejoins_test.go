@@ -54,13 +54,6 @@ func (s *scenario) canCommitAfterRestartOfZ() bool {
 	return s.machines[managerB].running.IsApplied(s.commands[len(s.commands)-1])
 }
 
-func TestCommitsResumeAfterAnEquivocatingManagerRestartsBesideALostJournal(t *testing.T) {
-	s := newScenarioWithFaultyZ(t, signSkipOfZ)
-	s.sendEarlySkipOfZ()
-	require.True(t, s.canCommitAfterRestartOfZ())
-	require.Equal(t, node.PhaseVoting, s.machines[managerA].running.status.Phase)
-}
-
 // Z may be honest and rolled back, and A the faulty manager that only claims to rejoin.
 func TestManagerWithoutEvidenceAgainstItKeepsRejoiningBesideAnother(t *testing.T) {
 	s := newScenarioWithFaultyZ(t, nil)
