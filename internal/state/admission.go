@@ -24,7 +24,8 @@ func (s *State) canApplyInPlace(request *request) bool {
 	case request.isDryRun() || s.getRules().needsVolumeAdmission(operation):
 		return false
 	case s.getRules().isBounded(request.signer):
-		return s.isScaleWithinBounds(request.signer.operator, operation.GetScaleService())
+		operator, scale := request.signer.operator, operation.GetScaleService()
+		return s.isScaleWithinBounds(operator, scale) && s.isScaleWithinCopyQuota(operator, scale)
 	}
 	return s.getRules().isSpecAdmissionCertain(operation)
 }
@@ -47,6 +48,9 @@ func checkCommandOutcome(before, after *State, request *request) error {
 	}
 	if before.getRules().isBounded(request.signer) {
 		if err := checkQuotas(before, after, request); err != nil {
+			return err
+		}
+		if err := checkCopyQuota(before, after, request); err != nil {
 			return err
 		}
 	}

@@ -6,7 +6,6 @@ import (
 	"github.com/samber/lo"
 	"github.com/stretchr/testify/require"
 
-	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/internal/state/store"
 	"github.com/quorate/quorate/internal/verify/knownissue"
 	"github.com/quorate/quorate/internal/wire/statepb"
@@ -35,30 +34,4 @@ func TestWorkerThatReturnedDuringAnOutageKeepsItsTasks(t *testing.T) {
 	require.False(t, c.state.Fleet().IsWorkerDown(0))
 	c.settleTasks()
 	knownissue.ExpectFailure(t, "TASK-7", lo.Validate(lo.Contains(c.listTaskIDs(0), taskIDs[0]), "the task of the returned worker was replaced"))
-}
-
-func TestCopiesOfOneCommandStayWithinTheQuota(t *testing.T) {
-	c := newStoreCluster(t, 2)
-	c.applyOperations(buildAddBounded("shop", roleDeployer, "shop", &api.OperatorBounds{ReplicaQuota: 1}))
-	for _, operation := range []*api.Operation{
-		buildMountingDeploy("shop", 1, listNamedMounts("shop_", 30)...), buildMoveVolume("shop_0", ""), buildScale("shop", 0),
-	} {
-		c.expectResult("shop", codeApplied, "", operation)
-		c.settleCopies()
-	}
-	c.executeIf("shop", nil, buildMountingDeploy("shop-next", 1, listNamedMounts("shop_next_", 30)...))
-	c.settleCopies()
-	copyCount := c.state.getStore().Catalog.CountCopies()
-	knownissue.ExpectFailure(t, "SEC-74", lo.Validate(copyCount <= volumesPerReplicaQuota, "the key has %d copies, expected at most %d", copyCount, volumesPerReplicaQuota))
-}
-
-func TestMoveToAWorkerThatHasNotYetReportedItsStoreIsAccepted(t *testing.T) {
-	c := newStoreCluster(t, 1)
-	c.applyOperations(buildMountingDeploy("db", 1, &api.Mount{Source: "data"}))
-	c.settleCopies()
-	c.applyOperations(buildAddContainerWorker("new"))
-	move := buildMoveVolume("data", "new")
-	move.GetMoveVolume().WithoutData = false
-	result := c.executeIf("root", nil, move)
-	knownissue.ExpectFailure(t, "TASK-229", lo.Validate(result.Code == codeApplied, "the move is rejected: %s", result.Message))
 }

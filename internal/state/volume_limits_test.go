@@ -81,3 +81,38 @@ func TestOneReportConfirmsAsManyStoresAsItsBytesAllow(t *testing.T) {
 		require.Equal(t, expectedCount, storeCount)
 	}
 }
+
+func TestCopiesOfOneCommandStayWithinTheQuota(t *testing.T) {
+	c := newStoreCluster(t, 2)
+	c.applyOperations(buildAddBounded("shop", roleDeployer, "shop", &api.OperatorBounds{ReplicaQuota: 1}))
+	for _, operation := range []*api.Operation{
+		buildMountingDeploy("shop", 1, listNamedMounts("shop_", 30)...), buildMoveVolume("shop_0", ""), buildScale("shop", 0),
+	} {
+		c.expectResult("shop", codeApplied, "", operation)
+		c.settleCopies()
+	}
+	c.expectResult("shop", codeQuota, "90 copies", buildMountingDeploy("shop-next", 1, listNamedMounts("shop_next_", 30)...))
+	c.settleCopies()
+	require.Equal(t, 60, c.state.getStore().Catalog.CountCopies())
+	c.expectResult("shop", codeApplied, "", buildMountingDeploy("shop-next", 1, listNamedMounts("shop_next_", 4)...))
+}
+
+func TestCopiesOfPendingAndAddedReplicasCountInTheQuota(t *testing.T) {
+	c := newStoreCluster(t, 4)
+	c.applyOperations(buildAddBounded("shop", roleDeployer, "shop", &api.OperatorBounds{ReplicaQuota: 2}))
+	c.expectResult("shop", codeApplied, "", buildMountingDeploy("shop", 1, listNamedMounts("shop_", 60)...))
+	c.settleCopies()
+	c.expectResult("shop", codeApplied, "", buildMoveVolume("shop_0", ""))
+	c.settleCopies()
+	c.expectResult("shop", codeApplied, "", buildScale("shop", 0))
+	c.settleCopies()
+
+	// 120 of 128 copies exist. The replica that fits nowhere needs 5.
+	pending := buildMountingDeploy("shop-pending", 1, listNamedMounts("shop_pending_", 5)...)
+	pending.GetDeployService().Spec.Placement = &api.Placement{Constraints: []string{"node.labels.disk==none"}}
+	c.expectResult("shop", codeApplied, "", pending, buildMountingDeploy("shop-next", 0, listNamedMounts("shop_next_", 4)...))
+	c.settleCopies()
+	c.expectResult("shop", codeQuota, "129 copies", buildScale("shop-next", 1))
+	c.expectResult("shop", codeApplied, "", buildScale("shop", 1))
+	c.expectResult("shop", codeApplied, "", buildScale("shop", 0), buildScale("shop-pending", 0), buildScale("shop-next", 2))
+}

@@ -261,3 +261,15 @@ func BenchmarkScaleContainers(b *testing.B) {
 		})
 	}
 }
+
+func TestMoveToAWorkerThatHasNotYetReportedItsStoreIsAccepted(t *testing.T) {
+	c := newStoreCluster(t, 1)
+	c.applyOperations(buildMountingDeploy("db", 1, &api.Mount{Source: "data"}))
+	c.settleCopies()
+	join := buildAddContainerWorker("new")
+	join.GetAddWorker().Spec.Address = "192.0.2.7"
+	c.applyOperations(join)
+	move := buildMoveVolume("data", "new")
+	move.GetMoveVolume().WithoutData = false
+	c.expectResult("root", codeApplied, "", move)
+}

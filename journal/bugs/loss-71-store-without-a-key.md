@@ -8,6 +8,6 @@
 
 **Fix.** If the copy's store has neither a key nor a worker, the copy moves to the store that reports it. Its instances become lost, and `volume select` releases them.
 
-**Cost.** A compromised worker that reports such an ID first hides the real copy from `volume ps`. The instance is lost either way, and its message names that worker.
+**Cost.** A compromised worker that reports such an ID first hides the real copy from `volume ps` below level 6 ([SEC-73](sec-73-claimed-copy-hides-real-one.md)). The instance is lost either way, and its message names that worker.
 
 **Tests.** `TestCopyOfTheRaiseFollowsItsStoreToANewWorkerAfterARestore`, `TestGlobalTaskFindsItsDataOnAStoreWhoseKeyTheBackupLacks`.

@@ -1,9 +1,14 @@
-# TASK-229: a move to a worker that has just become `ready` is rejected (open)
+# TASK-229: a move to a worker that had just become `ready` was rejected
 
-Found in [a run of the testers' scripts](../reproduction-run.md) on release 0.5.0. No fix was attempted.
+Found in [a run of the testers' scripts](../reproduction-run.md) on release 0.5.0.
 
-**How it shows.** `volume move` fails with "no usable volume store", and succeeds a moment later.
+**How it showed.** `volume move` failed with "no usable volume store", and succeeded a moment later.
 
 **Cause.** A worker is `ready` before the managers have committed the report of its store.
 
-**Test.** `TestMoveToAWorkerThatHasNotYetReportedItsStoreIsAccepted` is expected to fail.
+**Fix.** From feature level 6, a move to a worker that has never reported a store is accepted, and waits for that report. The worker's key stands for the store until then, as after the raise to level 5.
+A move with data and without `--to`, as in a drain, takes such a worker if no other is suitable. It stops no task before the report.
+
+**Cost.** A move without data stops its task at once, also for a worker whose agent never reports. If the worker reports a store that the cluster knows already, the move must be repeated.
+
+**Tests.** `TestMoveToAWorkerThatHasNotYetReportedItsStoreIsAccepted` and `TestMoveWaitsForTheFirstReportOfItsTargetsStore`.

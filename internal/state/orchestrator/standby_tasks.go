@@ -95,7 +95,7 @@ func (o objectRules) reconcileStandbyTasks(move *statepb.MoveRecord, replicas []
 		}
 	}
 	for index := 0; index < len(replicas) && mayAdd && shortage == ""; index++ {
-		replica, w := replicas[index], o.store.Workers.Get(target.Index)
+		replica, w := replicas[index], o.assumeStore(o.store.Workers.Get(target.Index))
 		o.store.Block.Cost += 1 + w.Tasks.Len()/store.RowsPerScanCost
 		id := taskIDs[replica.getStandbyKey()]
 		if id != 0 {

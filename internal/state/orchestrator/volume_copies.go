@@ -281,6 +281,7 @@ func (o objectRules) recordStoreStatus(w *store.Worker) {
 	}
 	o.store.WriteStore(next)
 	o.releaseFencesOfStore(key)
+	o.resolveClaims()
 }
 
 // detachStore takes its store, if it has one, from w, and stops the tasks that mount a copy.
@@ -339,6 +340,7 @@ func (o objectRules) removeWorkerTasks(w *store.Worker, isForced bool, cause *ap
 		o.tasks.deleteTaskOfRemovedWorker(t, cause)
 	}
 	o.detachStore(w)
+	o.resolveClaims()
 	if isForced && len(fence.Writers) > 0 {
 		slices.SortStableFunc(fence.Writers, store.CompareFencedWriters)
 		o.store.WriteFence(fence)

@@ -70,9 +70,10 @@ func (o objectRules) moveWithData(commandID certificate.Hash, operation *api.Mov
 	if record.Order.Copies, err = o.listMovedCopies(g, record); err != nil {
 		return err
 	}
-	if err := o.checkMoveLimits(record); err != nil {
+	if err := o.checkMoveLimits(record, source, target); err != nil {
 		return err
 	}
+	o.ensureStore(target)
 	record.Cause, record.Order.Id = store.DeferCause(o.acceptCommand(commandID)), o.store.AllocateCopyID()
 	for _, moved := range record.Order.Copies {
 		moved.Marker.CopyId = o.store.AllocateCopyID()
@@ -202,6 +203,9 @@ func (o objectRules) selectMoveTarget(g *store.VolumeGroup, source *store.Worker
 			return target, nil
 		}
 	}
+	if target := o.findNewWorker(isSuitable); target != nil {
+		return target, nil
+	}
 	return nil, rejectConflict("no other worker can take %s and all replicas that mount it; with --to WORKER the rejection says why",
 		o.store.Catalog.FormatInstanceName(g.Instances[0].Key))
 }
@@ -266,7 +270,7 @@ func (o objectRules) explainUncopyable(instance *store.GroupInstance, storeID ui
 	return ""
 }
 
-func (o objectRules) checkMoveLimits(next *statepb.MoveRecord) error {
+func (o objectRules) checkMoveLimits(next *statepb.MoveRecord, source, target *store.Worker) error {
 	c := &o.store.Catalog
 	rejectExcess := func(format string, arguments ...any) error {
 		return rejection.New(api.ResultCode_RESULT_CODE_QUOTA_EXCEEDED, "%s; repeat the command when other moves have ended", fmt.Sprintf(format, arguments...))
@@ -274,14 +278,14 @@ func (o objectRules) checkMoveLimits(next *statepb.MoveRecord) error {
 	if c.CountMovingCopies()+len(next.Order.Copies) > store.MaxMovingCopies || c.CountCopies()+store.MaxMovingCopies > store.MaxCopies {
 		return rejectExcess("at most %d instances can move at once, and the cluster can have %d copies", store.MaxMovingCopies, store.MaxCopies)
 	}
-	for _, storeID := range [...]uint32{next.SourceStoreId, next.TargetStoreId} {
+	for _, w := range [...]*store.Worker{source, target} {
 		copyCount, byteCount := len(next.Order.Copies), next.Order.SizeVT()
-		for move := range c.ListMovesOf(storeID) {
+		for move := range c.ListMovesOf(w.StoreID) {
 			copyCount, byteCount = copyCount+len(move.Order.Copies), byteCount+move.Order.SizeVT()
 		}
 		if o.store.Block.Cost += copyCount; copyCount > store.MaxStoreMovingCopies || byteCount > store.MaxStoreMoveBytes {
 			return rejectExcess("at most %d instances, whose names take %d bytes, can move from or to worker %s at once",
-				store.MaxStoreMovingCopies, store.MaxStoreMoveBytes, c.GetStore(storeID).WorkerName)
+				store.MaxStoreMovingCopies, store.MaxStoreMoveBytes, w.Spec.GetName())
 		}
 	}
 	return nil

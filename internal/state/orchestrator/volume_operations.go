@@ -125,7 +125,7 @@ func (o *Orchestrator) SelectVolume(commandID certificate.Hash, operation *api.S
 		return rejectConflict("copy %s belongs to %s; an instance can get one of its own copies, or that of a ready unnumbered instance",
 			api.FormatCopyID(copyID), c.FormatInstanceName(owner.Key))
 	}
-	if err := cmp.Or(rules.checkNotPaused(), rules.checkNotMoving(instance.Key), rules.checkSelectable(v, instance, selected)); err != nil {
+	if err := cmp.Or(rules.checkNotPaused(), rules.checkNotMoving(instance.Key), rules.checkUncontested(selected), rules.checkSelectable(v, instance, selected)); err != nil {
 		return err
 	}
 	next := &statepb.InstanceRecord{
@@ -463,6 +463,7 @@ func (o objectRules) moveGroup(commandID certificate.Hash, g *store.VolumeGroup,
 			}
 		}
 	}
+	o.ensureStore(w)
 	cause := o.acceptCommand(commandID)
 	// The instances that name one copy go on sharing their data.
 	movedByCopyID := map[uint64]*statepb.InstanceRecord{}
@@ -570,7 +571,7 @@ func (o objectRules) selectGroupTarget(g *store.VolumeGroup, workerName string, 
 	if w, err = o.store.FindWorkerByName(workerName); err != nil {
 		return nil, err
 	}
-	if !slices.ContainsFunc(g.Instances, func(instance store.GroupInstance) bool { return needsCopyOn(w)(&instance) }) {
+	if w = o.assumeStore(w); !slices.ContainsFunc(g.Instances, func(instance store.GroupInstance) bool { return needsCopyOn(w)(&instance) }) {
 		return nil, rejectConflict("%s is already on worker %q", name, workerName)
 	}
 	if reason := explainRefusal(w); reason != "" {

@@ -222,11 +222,16 @@ func (o objectRules) relocateCopy(reported *statepb.ReportedMarkerRecord) bool {
 		return false
 	}
 	previous := catalog.GetStore(c.StoreId)
-	if !previous.IsDetached || len(previous.Key) > 0 {
+	if c.IsRelocated && !previous.IsDetached && previous.Id != reported.StoreId {
+		o.recordClaim(c, reported)
+	}
+	if !previous.IsDetached || len(previous.Key) > 0 && !c.IsRelocated || previous.Id == reported.StoreId {
 		return false
 	}
 	o.store.Block.Cost += c.InstanceKeys.Len()
-	o.store.MoveCopy(c.Id, reported.StoreId)
+	if o.store.MoveCopy(c.Id, reported.StoreId); !o.store.IsBelowLevel6() {
+		o.markRelocated(c.Id, previous)
+	}
 	reason := "worker " + catalog.GetStore(reported.StoreId).WorkerName + " has the copy of the removed worker " + previous.WorkerName
 	for _, instance := range slices.Collect(catalog.ListNamingInstances(c)) {
 		if store.GetInstanceNumber(instance.Key) == 0 && len(instance.OtherCopyIds) == 0 {

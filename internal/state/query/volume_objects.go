@@ -130,7 +130,12 @@ func (p *pageBuilder) addInstances(selected *store.Worker) error {
 
 func (p *pageBuilder) hasCopyOn(instance *statepb.InstanceRecord, w *store.Worker) bool {
 	for id := range store.ListCopyIDs(instance) {
-		if p.store.Catalog.GetCopy(id).StoreId == w.StoreID {
+		listed := p.store.Catalog.GetCopy(id)
+		isOnWorker := listed.StoreId == w.StoreID
+		for _, claimant := range p.store.Catalog.ListAttachedClaims(listed) {
+			isOnWorker = isOnWorker || claimant.Id == w.StoreID
+		}
+		if isOnWorker {
 			return true
 		}
 	}
@@ -150,6 +155,12 @@ func (p *pageBuilder) describeInstance(v *store.VolumeObject, instance *statepb.
 		info.Copies = append(info.Copies, &api.VolumeCopyInfo{
 			Id: id, StoreKey: vs.Key, Worker: vs.WorkerName, IsDetached: vs.IsDetached, IsActive: listed.IsActive, IsMissing: listed.IsMissing,
 		})
+		for claim, claimant := range catalog.ListAttachedClaims(listed) {
+			p.readCount++
+			info.Copies = append(info.Copies, &api.VolumeCopyInfo{
+				Id: id, StoreKey: claimant.Key, Worker: claimant.WorkerName, IsActive: claim.Marker.IsActive, IsMissing: claim.IsMissing,
+			})
+		}
 		if w := p.store.GetStoreWorker(vs); w != nil && id == instance.CopyId {
 			p.readCount += w.Tasks.Len()
 		}

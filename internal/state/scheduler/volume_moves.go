@@ -29,6 +29,9 @@ func (sc *Scheduler) explainMove(move *statepb.MoveRecord) string {
 		if w.Down {
 			return "worker " + w.Spec.GetName() + " is down, and the move resumes when it returns"
 		}
+		if w.StoreStatus == nil && !sc.store.IsBelowLevel6() {
+			return "worker " + w.Spec.GetName() + " has not reported its store yet"
+		}
 		if !w.HasUsableStore() {
 			return "worker " + w.Spec.GetName() + " cannot use its store: " + w.StoreStatus.GetProblem()
 		}

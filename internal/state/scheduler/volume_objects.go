@@ -420,6 +420,8 @@ func (sc *Scheduler) ExplainInstance(instance *statepb.InstanceRecord) string {
 		return fmt.Sprintf("%s; correct that on the worker to keep the data, or else %s --to WORKER' starts with an empty copy", instance.Message, move)
 	case instance.Message != "":
 		return fmt.Sprintf("%s; correct that on the worker, or else %s --to WORKER' tries another", instance.Message, move)
+	case w.StoreStatus == nil && !statepb.IsMigratedCopy(instance.CopyId) && len(vs.Key) == 0:
+		return fmt.Sprintf("worker %s has not reported its store yet; start its agent, with this release", vs.WorkerName)
 	case w.StoreStatus == nil:
 		return fmt.Sprintf("worker %s has not reported its store since the raise; start its agent, with this release", vs.WorkerName)
 	case !w.HasUsableStore():

@@ -43,6 +43,8 @@ type volumeCatalog struct {
 	creations     table.Set
 	lostInstances table.Set
 	storesByKey   table.Map[string, uint32]
+	// contestedCopies holds the IDs of the copies that have claims.
+	contestedCopies table.Set
 	// retryTurns holds the stores whose failed orders take turns, by VolumeStoreRecord.retry_clock_ms in seconds, and then by ID.
 	retryTurns table.Set
 	// absentStores holds the IDs of the absent stores that have or await a worker, and keylessStores those of the stores without a key.
@@ -64,7 +66,7 @@ func (c *volumeCatalog) fork() volumeCatalog {
 	fork.copiesByLocation, fork.creations, fork.lostInstances = c.copiesByLocation.Fork(), c.creations.Fork(), c.lostInstances.Fork()
 	fork.storesByKey, fork.sharedMounts, fork.newerStores = c.storesByKey.Fork(), c.sharedMounts.Fork(), c.newerStores.Fork()
 	fork.absentStores, fork.keylessStores, fork.usages = c.absentStores.Fork(), c.keylessStores.Fork(), c.usages.Fork()
-	fork.retryTurns, fork.dataDeletions = c.retryTurns.Fork(), c.dataDeletions.Fork()
+	fork.retryTurns, fork.dataDeletions, fork.contestedCopies = c.retryTurns.Fork(), c.dataDeletions.Fork(), c.contestedCopies.Fork()
 	return fork
 }
 

@@ -25,6 +25,7 @@ func (c *VolumeCopy) CloneRecord() *statepb.CopyRecord {
 	return &statepb.CopyRecord{
 		Id: c.Id, StoreId: c.StoreId, Source: c.Source, Version: c.Version, IsActive: c.IsActive, IsMissing: c.IsMissing,
 		Order: c.Order, DeadlineClockMs: c.DeadlineClockMs, IsForeign: c.IsForeign, OrderQueue: c.OrderQueue,
+		IsRelocated: c.IsRelocated, Claims: c.Claims,
 	}
 }
 
@@ -130,6 +131,7 @@ func (st *Store) MoveCopy(id uint64, storeID uint32) {
 	next.StoreId, next.Order, next.DeadlineClockMs = storeID, nil, 0
 	st.indexCopyLocation(previous, false)
 	st.replaceOrder(previous, previous, nil)
+	st.replaceOrder(next, nil, next)
 	c.CopyRecord = next
 	st.indexCopyLocation(next, true)
 	st.noteCatalogWrite(recordCopy, next)
@@ -163,9 +165,10 @@ func indexID(lists *table.Map[uint64, []uint64], key, id uint64, isPresent bool)
 	}
 }
 
-// replaceOrder updates the assignment and the deadlines for a write of subject. previous or next may be nil.
+// replaceOrder updates the assignment and the indexes for a write of subject. previous or next may be nil.
 func (st *Store) replaceOrder(subject, previous, next *statepb.CopyRecord) {
 	indexKey(&st.Catalog.creations, subject.Id, CountIf(next.GetDeadlineClockMs() != 0)-CountIf(previous.GetDeadlineClockMs() != 0))
+	indexKey(&st.Catalog.contestedCopies, subject.Id, CountIf(len(next.GetClaims()) > 0)-CountIf(len(previous.GetClaims()) > 0))
 	if isPresent := deletesPluginData(next.GetOrder()); isPresent != deletesPluginData(previous.GetOrder()) {
 		indexID(&st.Catalog.dataDeletions, makeLocationKey(hashSource(subject.Source), subject.StoreId), subject.Id, isPresent)
 	}
@@ -178,6 +181,20 @@ func (st *Store) replaceOrder(subject, previous, next *statepb.CopyRecord) {
 	st.Catalog.indexRetryTurn(vs, 1)
 	if w := st.GetStoreWorker(vs); w != nil && !st.Log.isDisabled {
 		st.MarkAssignmentChanged(st.EditWorker(w.Index))
+	}
+}
+
+// ListContestedCopies iterates over the IDs of the copies that have claims.
+func (c *volumeCatalog) ListContestedCopies() iter.Seq[uint64] { return c.contestedCopies.Ascend(0) }
+
+// ListAttachedClaims iterates over the claims of contested whose stores have a worker, with those stores.
+func (c *volumeCatalog) ListAttachedClaims(contested *VolumeCopy) iter.Seq2[*statepb.CopyClaim, *VolumeStore] {
+	return func(yield func(*statepb.CopyClaim, *VolumeStore) bool) {
+		for _, claim := range contested.Claims {
+			if vs := c.FindStore(claim.StoreKey); vs != nil && !vs.IsDetached && !yield(claim, vs) {
+				return
+			}
+		}
 	}
 }
 

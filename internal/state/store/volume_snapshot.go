@@ -75,7 +75,8 @@ func (st *Store) ReadCatalog(reader *table.Reader, fleet *statepb.VolumeFleetRec
 		return v.Id != 0 && v.Id < 1<<volumeIDBits && c.GetVolume(v.Id) == nil && v.Definition != nil && c.FindVolume(v.Definition.Name) == nil
 	}, func(v *statepb.VolumeRecord) { st.WriteVolume(v) })
 	readRecords(reader, "copy", fleet.GetCopyCount(), func(record *statepb.CopyRecord) bool {
-		return record.Id != 0 && c.GetCopy(record.Id) == nil && c.GetStore(record.StoreId) != nil && isKnownQueue(record.OrderQueue)
+		return record.Id != 0 && c.GetCopy(record.Id) == nil && c.GetStore(record.StoreId) != nil && isKnownQueue(record.OrderQueue) &&
+			!slices.ContainsFunc(record.Claims, func(claim *statepb.CopyClaim) bool { return !isWellFormedMarker(claim.GetMarker()) })
 	}, st.WriteCopy)
 	readRecords(reader, "instance", fleet.GetInstanceCount(), c.isValidInstance, st.storeInstance)
 	readRecords(reader, "fence", fleet.GetFenceCount(), func(fence *statepb.VolumeFenceRecord) bool { return len(fence.Writers) > 0 }, st.WriteFence)

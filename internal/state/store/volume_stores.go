@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"iter"
 
+	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/internal/state/table"
 	"github.com/quorate/quorate/internal/wire/statepb"
 	"github.com/quorate/quorate/internal/wire/workerpb"
@@ -47,6 +48,13 @@ func (st *Store) GetStoreWorker(vs *VolumeStore) *Worker {
 // has stated one, and an agent of an earlier release would ignore the copies of its tasks.
 func (w *Worker) HasUsableStore() bool {
 	return w.StoreID != 0 && w.StoreStatus != nil && w.StoreStatus.GetProblem() == ""
+}
+
+// CopyWithUsableStore returns w as if it had reported the store with storeID. The result is only for reading.
+func (w *Worker) CopyWithUsableStore(storeID uint32) *Worker {
+	assumed, details := *w, *w.workerDetails
+	assumed.workerDetails, assumed.StoreID, details.StoreStatus = &details, storeID, &api.VolumeStoreStatus{}
+	return &assumed
 }
 
 func (st *Store) editStore(id uint32) *VolumeStore {

@@ -1357,7 +1357,10 @@ type CopyRecord struct {
 	// The outcome of its creation was FOREIGN, so the store has no marker for it.
 	IsForeign bool `protobuf:"varint,9,opt,name=is_foreign,json=isForeign,proto3" json:"is_foreign,omitempty"`
 	// The queue of the order, if there is one. From feature level 6.
-	OrderQueue    OrderQueue `protobuf:"varint,10,opt,name=order_queue,json=orderQueue,proto3,enum=quorate.v1.OrderQueue" json:"order_queue,omitempty"`
+	OrderQueue OrderQueue `protobuf:"varint,10,opt,name=order_queue,json=orderQueue,proto3,enum=quorate.v1.OrderQueue" json:"order_queue,omitempty"`
+	// Only the report of its store attests that the copy is there, and claims has those of other workers. From feature level 6.
+	IsRelocated   bool         `protobuf:"varint,11,opt,name=is_relocated,json=isRelocated,proto3" json:"is_relocated,omitempty"`
+	Claims        []*CopyClaim `protobuf:"bytes,12,rep,name=claims,proto3" json:"claims,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1462,6 +1465,81 @@ func (x *CopyRecord) GetOrderQueue() OrderQueue {
 	return OrderQueue_ORDER_QUEUE_SLOW
 }
 
+func (x *CopyRecord) GetIsRelocated() bool {
+	if x != nil {
+		return x.IsRelocated
+	}
+	return false
+}
+
+func (x *CopyRecord) GetClaims() []*CopyClaim {
+	if x != nil {
+		return x.Claims
+	}
+	return nil
+}
+
+// CopyClaim is a store's report of a marker with the ID of a relocated copy on another store.
+type CopyClaim struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	StoreKey      []byte                 `protobuf:"bytes,1,opt,name=store_key,json=storeKey,proto3" json:"store_key,omitempty"`
+	Marker        *CopyMarker            `protobuf:"bytes,2,opt,name=marker,proto3" json:"marker,omitempty"`
+	IsMissing     bool                   `protobuf:"varint,3,opt,name=is_missing,json=isMissing,proto3" json:"is_missing,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CopyClaim) Reset() {
+	*x = CopyClaim{}
+	mi := &file_internal_wire_statepb_volume_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CopyClaim) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CopyClaim) ProtoMessage() {}
+
+func (x *CopyClaim) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_statepb_volume_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CopyClaim.ProtoReflect.Descriptor instead.
+func (*CopyClaim) Descriptor() ([]byte, []int) {
+	return file_internal_wire_statepb_volume_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *CopyClaim) GetStoreKey() []byte {
+	if x != nil {
+		return x.StoreKey
+	}
+	return nil
+}
+
+func (x *CopyClaim) GetMarker() *CopyMarker {
+	if x != nil {
+		return x.Marker
+	}
+	return nil
+}
+
+func (x *CopyClaim) GetIsMissing() bool {
+	if x != nil {
+		return x.IsMissing
+	}
+	return false
+}
+
 // VolumeStoreRecord is a store. A record with only an ID is a deletion.
 type VolumeStoreRecord struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1485,7 +1563,7 @@ type VolumeStoreRecord struct {
 
 func (x *VolumeStoreRecord) Reset() {
 	*x = VolumeStoreRecord{}
-	mi := &file_internal_wire_statepb_volume_proto_msgTypes[14]
+	mi := &file_internal_wire_statepb_volume_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1497,7 +1575,7 @@ func (x *VolumeStoreRecord) String() string {
 func (*VolumeStoreRecord) ProtoMessage() {}
 
 func (x *VolumeStoreRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_statepb_volume_proto_msgTypes[14]
+	mi := &file_internal_wire_statepb_volume_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1510,7 +1588,7 @@ func (x *VolumeStoreRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VolumeStoreRecord.ProtoReflect.Descriptor instead.
 func (*VolumeStoreRecord) Descriptor() ([]byte, []int) {
-	return file_internal_wire_statepb_volume_proto_rawDescGZIP(), []int{14}
+	return file_internal_wire_statepb_volume_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *VolumeStoreRecord) GetId() uint32 {
@@ -1589,7 +1667,7 @@ type ReportedMarkerRecord struct {
 
 func (x *ReportedMarkerRecord) Reset() {
 	*x = ReportedMarkerRecord{}
-	mi := &file_internal_wire_statepb_volume_proto_msgTypes[15]
+	mi := &file_internal_wire_statepb_volume_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1601,7 +1679,7 @@ func (x *ReportedMarkerRecord) String() string {
 func (*ReportedMarkerRecord) ProtoMessage() {}
 
 func (x *ReportedMarkerRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_statepb_volume_proto_msgTypes[15]
+	mi := &file_internal_wire_statepb_volume_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1614,7 +1692,7 @@ func (x *ReportedMarkerRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportedMarkerRecord.ProtoReflect.Descriptor instead.
 func (*ReportedMarkerRecord) Descriptor() ([]byte, []int) {
-	return file_internal_wire_statepb_volume_proto_rawDescGZIP(), []int{15}
+	return file_internal_wire_statepb_volume_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ReportedMarkerRecord) GetStoreId() uint32 {
@@ -1662,7 +1740,7 @@ type TaskMountRecord struct {
 
 func (x *TaskMountRecord) Reset() {
 	*x = TaskMountRecord{}
-	mi := &file_internal_wire_statepb_volume_proto_msgTypes[16]
+	mi := &file_internal_wire_statepb_volume_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1674,7 +1752,7 @@ func (x *TaskMountRecord) String() string {
 func (*TaskMountRecord) ProtoMessage() {}
 
 func (x *TaskMountRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_statepb_volume_proto_msgTypes[16]
+	mi := &file_internal_wire_statepb_volume_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1687,7 +1765,7 @@ func (x *TaskMountRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TaskMountRecord.ProtoReflect.Descriptor instead.
 func (*TaskMountRecord) Descriptor() ([]byte, []int) {
-	return file_internal_wire_statepb_volume_proto_rawDescGZIP(), []int{16}
+	return file_internal_wire_statepb_volume_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *TaskMountRecord) GetIndex() uint32 {
@@ -1748,7 +1826,7 @@ type MoveRecord struct {
 
 func (x *MoveRecord) Reset() {
 	*x = MoveRecord{}
-	mi := &file_internal_wire_statepb_volume_proto_msgTypes[17]
+	mi := &file_internal_wire_statepb_volume_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1760,7 +1838,7 @@ func (x *MoveRecord) String() string {
 func (*MoveRecord) ProtoMessage() {}
 
 func (x *MoveRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_statepb_volume_proto_msgTypes[17]
+	mi := &file_internal_wire_statepb_volume_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1773,7 +1851,7 @@ func (x *MoveRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveRecord.ProtoReflect.Descriptor instead.
 func (*MoveRecord) Descriptor() ([]byte, []int) {
-	return file_internal_wire_statepb_volume_proto_rawDescGZIP(), []int{17}
+	return file_internal_wire_statepb_volume_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *MoveRecord) GetOrder() *MoveOrder {
@@ -1879,7 +1957,7 @@ type InventoryUsage struct {
 
 func (x *InventoryUsage) Reset() {
 	*x = InventoryUsage{}
-	mi := &file_internal_wire_statepb_volume_proto_msgTypes[18]
+	mi := &file_internal_wire_statepb_volume_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1891,7 +1969,7 @@ func (x *InventoryUsage) String() string {
 func (*InventoryUsage) ProtoMessage() {}
 
 func (x *InventoryUsage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_statepb_volume_proto_msgTypes[18]
+	mi := &file_internal_wire_statepb_volume_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1904,7 +1982,7 @@ func (x *InventoryUsage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InventoryUsage.ProtoReflect.Descriptor instead.
 func (*InventoryUsage) Descriptor() ([]byte, []int) {
-	return file_internal_wire_statepb_volume_proto_rawDescGZIP(), []int{18}
+	return file_internal_wire_statepb_volume_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *InventoryUsage) GetRestoreId() uint64 {
@@ -2053,7 +2131,7 @@ const file_internal_wire_statepb_volume_proto_rawDesc = "" +
 	"\fleft_copy_id\x18\a \x01(\x06R\n" +
 	"leftCopyId\x12\x17\n" +
 	"\ais_used\x18\f \x01(\bR\x06isUsed\x12!\n" +
-	"\fmove_failure\x18\x14 \x01(\tR\vmoveFailure\"\xd6\x02\n" +
+	"\fmove_failure\x18\x14 \x01(\tR\vmoveFailure\"\xa8\x03\n" +
 	"\n" +
 	"CopyRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x19\n" +
@@ -2069,7 +2147,14 @@ const file_internal_wire_statepb_volume_proto_rawDesc = "" +
 	"is_foreign\x18\t \x01(\bR\tisForeign\x127\n" +
 	"\vorder_queue\x18\n" +
 	" \x01(\x0e2\x16.quorate.v1.OrderQueueR\n" +
-	"orderQueue\"\xac\x02\n" +
+	"orderQueue\x12!\n" +
+	"\fis_relocated\x18\v \x01(\bR\visRelocated\x12-\n" +
+	"\x06claims\x18\f \x03(\v2\x15.quorate.v1.CopyClaimR\x06claims\"w\n" +
+	"\tCopyClaim\x12\x1b\n" +
+	"\tstore_key\x18\x01 \x01(\fR\bstoreKey\x12.\n" +
+	"\x06marker\x18\x02 \x01(\v2\x16.quorate.v1.CopyMarkerR\x06marker\x12\x1d\n" +
+	"\n" +
+	"is_missing\x18\x03 \x01(\bR\tisMissing\"\xac\x02\n" +
 	"\x11VolumeStoreRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x1d\n" +
@@ -2142,7 +2227,7 @@ func file_internal_wire_statepb_volume_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_wire_statepb_volume_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_wire_statepb_volume_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_internal_wire_statepb_volume_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_internal_wire_statepb_volume_proto_goTypes = []any{
 	(CopyOutcome)(0),             // 0: quorate.v1.CopyOutcome
 	(OrderQueue)(0),              // 1: quorate.v1.OrderQueue
@@ -2160,41 +2245,44 @@ var file_internal_wire_statepb_volume_proto_goTypes = []any{
 	(*FencedWriter)(nil),         // 13: quorate.v1.FencedWriter
 	(*InstanceRecord)(nil),       // 14: quorate.v1.InstanceRecord
 	(*CopyRecord)(nil),           // 15: quorate.v1.CopyRecord
-	(*VolumeStoreRecord)(nil),    // 16: quorate.v1.VolumeStoreRecord
-	(*ReportedMarkerRecord)(nil), // 17: quorate.v1.ReportedMarkerRecord
-	(*TaskMountRecord)(nil),      // 18: quorate.v1.TaskMountRecord
-	(*MoveRecord)(nil),           // 19: quorate.v1.MoveRecord
-	(*InventoryUsage)(nil),       // 20: quorate.v1.InventoryUsage
-	(*api.VolumeDefinition)(nil), // 21: quorate.v1.VolumeDefinition
-	(api.MovePhase)(0),           // 22: quorate.v1.MovePhase
-	(api.InstanceState)(0),       // 23: quorate.v1.InstanceState
-	(*api.Cause)(nil),            // 24: quorate.v1.Cause
+	(*CopyClaim)(nil),            // 16: quorate.v1.CopyClaim
+	(*VolumeStoreRecord)(nil),    // 17: quorate.v1.VolumeStoreRecord
+	(*ReportedMarkerRecord)(nil), // 18: quorate.v1.ReportedMarkerRecord
+	(*TaskMountRecord)(nil),      // 19: quorate.v1.TaskMountRecord
+	(*MoveRecord)(nil),           // 20: quorate.v1.MoveRecord
+	(*InventoryUsage)(nil),       // 21: quorate.v1.InventoryUsage
+	(*api.VolumeDefinition)(nil), // 22: quorate.v1.VolumeDefinition
+	(api.MovePhase)(0),           // 23: quorate.v1.MovePhase
+	(api.InstanceState)(0),       // 24: quorate.v1.InstanceState
+	(*api.Cause)(nil),            // 25: quorate.v1.Cause
 }
 var file_internal_wire_statepb_volume_proto_depIdxs = []int32{
 	3,  // 0: quorate.v1.CopyMarker.volumes:type_name -> quorate.v1.MarkedVolume
-	21, // 1: quorate.v1.MarkedVolume.definition:type_name -> quorate.v1.VolumeDefinition
+	22, // 1: quorate.v1.MarkedVolume.definition:type_name -> quorate.v1.VolumeDefinition
 	2,  // 2: quorate.v1.CopyOrder.marker:type_name -> quorate.v1.CopyMarker
 	0,  // 3: quorate.v1.VolumeUpdate.outcome:type_name -> quorate.v1.CopyOutcome
 	2,  // 4: quorate.v1.VolumeUpdate.marker:type_name -> quorate.v1.CopyMarker
 	8,  // 5: quorate.v1.VolumeUpdate.move:type_name -> quorate.v1.MoveUpdate
-	22, // 6: quorate.v1.MoveOrder.phase:type_name -> quorate.v1.MovePhase
+	23, // 6: quorate.v1.MoveOrder.phase:type_name -> quorate.v1.MovePhase
 	7,  // 7: quorate.v1.MoveOrder.copies:type_name -> quorate.v1.MovedCopy
 	2,  // 8: quorate.v1.MovedCopy.marker:type_name -> quorate.v1.CopyMarker
-	21, // 9: quorate.v1.VolumeRecord.definition:type_name -> quorate.v1.VolumeDefinition
+	22, // 9: quorate.v1.VolumeRecord.definition:type_name -> quorate.v1.VolumeDefinition
 	11, // 10: quorate.v1.VolumeRecord.users:type_name -> quorate.v1.VolumeUser
 	13, // 11: quorate.v1.VolumeFenceRecord.writers:type_name -> quorate.v1.FencedWriter
-	23, // 12: quorate.v1.InstanceRecord.state:type_name -> quorate.v1.InstanceState
+	24, // 12: quorate.v1.InstanceRecord.state:type_name -> quorate.v1.InstanceState
 	4,  // 13: quorate.v1.CopyRecord.order:type_name -> quorate.v1.CopyOrder
 	1,  // 14: quorate.v1.CopyRecord.order_queue:type_name -> quorate.v1.OrderQueue
-	2,  // 15: quorate.v1.ReportedMarkerRecord.marker:type_name -> quorate.v1.CopyMarker
-	6,  // 16: quorate.v1.MoveRecord.order:type_name -> quorate.v1.MoveOrder
-	24, // 17: quorate.v1.MoveRecord.cause:type_name -> quorate.v1.Cause
-	8,  // 18: quorate.v1.MoveRecord.progress:type_name -> quorate.v1.MoveUpdate
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	16, // 15: quorate.v1.CopyRecord.claims:type_name -> quorate.v1.CopyClaim
+	2,  // 16: quorate.v1.CopyClaim.marker:type_name -> quorate.v1.CopyMarker
+	2,  // 17: quorate.v1.ReportedMarkerRecord.marker:type_name -> quorate.v1.CopyMarker
+	6,  // 18: quorate.v1.MoveRecord.order:type_name -> quorate.v1.MoveOrder
+	25, // 19: quorate.v1.MoveRecord.cause:type_name -> quorate.v1.Cause
+	8,  // 20: quorate.v1.MoveRecord.progress:type_name -> quorate.v1.MoveUpdate
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_statepb_volume_proto_init() }
@@ -2208,7 +2296,7 @@ func file_internal_wire_statepb_volume_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_statepb_volume_proto_rawDesc), len(file_internal_wire_statepb_volume_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   19,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
