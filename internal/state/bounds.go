@@ -258,7 +258,7 @@ func checkQuotas(before, after *State, request *request) error {
 		return rejection.New(code, "the cluster would have %d %s, and only an administrator may exceed %d",
 			amount, resourceNames[resource], unreservedQuota[resource])
 	}
-	return after.checkStoppingReservations(before, operator, &quota, requested)
+	return cmp.Or(after.checkStoppingReservations(before, operator, &quota, requested), after.checkRestarts(operator, operations))
 }
 
 // explainQuota returns the end of the rejection for an exceeded quota of resource.

@@ -69,3 +69,21 @@ func (s *State) checkStoppingReservations(before *State, operator *api.Operator,
 	}
 	return nil
 }
+
+// checkRestarts rejects the restarts among operations that have assigned a second task while other new tasks of the service wait for
+// the quota of operator. A restart assigns its task at once, and so cannot wait. s follows the operations.
+func (s *State) checkRestarts(operator *api.Operator, operations []*api.Operation) error {
+	for _, operation := range operations {
+		restart := operation.GetRestartTask()
+		if restart == nil || s.IsBelowLevel6() {
+			continue
+		}
+		service, t := s.getStore().LookUpService(restart.Service), s.getStore().FindTask(restart.TaskId)
+		if service != nil && t != nil && !t.IsStopping() && s.getStore().AwaitsQuota(service) {
+			return rejection.New(api.ResultCode_RESULT_CODE_QUOTA_EXCEEDED,
+				"stopping tasks leave no room for a second task of service %q in the quota of operator %q, so repeat the command after their exit",
+				restart.Service, operator.Name)
+		}
+	}
+	return nil
+}

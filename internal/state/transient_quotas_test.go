@@ -187,3 +187,13 @@ func TestSecondTaskOfAnAdministratorAdmitsNoUpdateAboveTheQuota(t *testing.T) {
 	c.expectResult("shop", codeQuota, "500 reserved CPU", buildStartFirstDeploy("next", 4))
 	c.expectResult("shop", codeApplied, "", buildScale("shop-web", 3))
 }
+
+func TestRestartCountsAStoppingTaskBesideAnUnreadyReplica(t *testing.T) {
+	c := newClusterAtQuota(t, nil)
+	c.expectResult("shop", codeApplied, "", buildScale("shop-web", 3))
+	taskIDs := c.listTaskIDs(0)
+	c.reportStatusUpdate(&statepb.TaskStatusUpdate{TaskId: taskIDs[0], Exited: true, ExitCode: 1}, 0, 1, 2)
+	c.expectResult("shop", codeQuota, "stopping tasks", buildRestartTask("shop-web", taskIDs[1]))
+	c.settleTasks()
+	c.expectResult("shop", codeApplied, "", buildRestartTask("shop-web", taskIDs[1]))
+}

@@ -73,3 +73,20 @@ func TestUpdateTakesAnUnpromotedCanaryBeforeTheSlotOfALaterUpdate(t *testing.T) 
 	s.deployImage(service, "v4")
 	s.requireSettledImages(awaitingPromotion, map[string]int{"v1": 2, "v3": 1, "v4": 1})
 }
+
+func TestGlobalSlotThatOnlyTheCanariesAdmitWaitsForThePromotion(t *testing.T) {
+	agent := makePrioritySpec("web", priorityLow, 0, 2)
+	agent.Global, agent.Replicas = true, nil
+	agent.Placement, agent.Update = &api.Placement{Constraints: []string{"node.hostname!=worker-2"}}, &api.UpdatePolicy{DelayMs: 60_000}
+	filler := makePrioritySpec("filler", priorityLow, 1, 4)
+	s := newPrioritySimulation(t, 3, agent, filler)
+	agent.Placement = nil
+	s.deployImage(agent, "v2")
+	agent.Update.Canaries, agent.Update.DelayMs = 1, 0
+	s.deployImage(agent, "v3")
+	s.runSeconds(20)
+	s.scaleService("filler", 0)
+	s.requireSettledImages(awaitingPromotion, map[string]int{"v1": 1, "v3": 1})
+	s.runBlock(func(o *Orchestrator) { s.requireNoError(s.submitPromotion(o, "web")) })
+	s.requireSettledImages(stateCompleted, map[string]int{"v3": 3})
+}

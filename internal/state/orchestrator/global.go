@@ -178,7 +178,7 @@ func (c *replicaController) placeGlobalSlot(s *store.Service, number uint32, nex
 		return
 	}
 	w := c.store.Workers.Get(number - 1)
-	r := s.GetGlobalSlotRevision(&next, w)
+	r := s.GetGlobalSlotRevision(c.store, &next, w)
 	switch {
 	case c.volumes.prepareSlot(s, r, number, next):
 	case c.scheduler.AcceptsInSlot(w, r, number):
@@ -221,7 +221,7 @@ func (c *replicaController) wakeGlobalSlots(w *store.Worker) {
 func (c *replicaController) wakeGlobalSlot(index uint32, w *store.Worker) {
 	s, number := c.store.Services.Get(index), w.Index+1
 	if sl := s.GetSlot(number); c.rules.canPlaceGlobalSlot(s, *sl, w) || c.rules.planReservation(s, number, *sl) != nil ||
-		c.volumes.canPrepareSlot(s, s.GetGlobalSlotRevision(sl, w), number) {
+		c.volumes.canPrepareSlot(s, s.GetGlobalSlotRevision(c.store, sl, w), number) {
 		s = c.store.EditService(index)
 		next := sl.Vacate(sl.Cause)
 		next.Reservation = c.rules.reserveForGlobalSlot(s, *sl, w)
@@ -232,6 +232,6 @@ func (c *replicaController) wakeGlobalSlot(index uint32, w *store.Worker) {
 
 // canPlaceGlobalSlot reports whether w takes the next task of its slot sl, beside the predecessor or in place of it.
 func (c currentReplicaRules) canPlaceGlobalSlot(s *store.Service, sl store.Slot, w *store.Worker) bool {
-	return c.scheduler.AcceptsInSlot(w, s.GetGlobalSlotRevision(&sl, w), w.Index+1) ||
+	return c.scheduler.AcceptsInSlot(w, s.GetGlobalSlotRevision(c.store, &sl, w), w.Index+1) ||
 		c.rollouts.findWorkerToHoldOn(s, sl.PredecessorID, s.GetSlotRevision(&sl)) != nil
 }

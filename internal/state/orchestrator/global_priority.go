@@ -34,5 +34,5 @@ func (c currentReplicaRules) reserveForGlobalSlot(s *store.Service, sl store.Slo
 	if sl.Reservation != nil || !c.rules.canPlaceGlobalSlot(s, sl, w) {
 		return sl.Reservation
 	}
-	return store.NewReservation(w.Index, s.GetGlobalSlotRevision(&sl, w).Template)
+	return store.NewReservation(w.Index, s.GetGlobalSlotRevision(c.store, &sl, w).Template)
 }

@@ -134,7 +134,7 @@ func (level3ReplicaRules) keepsEvictedSlot(*store.Service, store.Slot, *store.Wo
 
 // canPlaceGlobalSlot ignores the room in place of the predecessor.
 func (c level3ReplicaRules) canPlaceGlobalSlot(s *store.Service, sl store.Slot, w *store.Worker) bool {
-	return c.scheduler.AcceptsInSlot(w, s.GetGlobalSlotRevision(&sl, w), w.Index+1)
+	return c.scheduler.AcceptsInSlot(w, s.GetGlobalSlotRevision(c.store, &sl, w), w.Index+1)
 }
 
 func (level3ReplicaRules) recordInterruption(*store.Service, *store.Worker) {}

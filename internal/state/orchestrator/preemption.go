@@ -212,7 +212,7 @@ func (p *preemption) searchForUnplacedSlot(s *store.Service, number uint32) {
 	var w *store.Worker
 	if s.IsGlobal() {
 		w = p.store.Workers.Get(number - 1)
-		r = s.GetGlobalSlotRevision(sl, w)
+		r = s.GetGlobalSlotRevision(p.store, sl, w)
 	}
 	affinity := p.scheduler.FindAffinity(r, number)
 	w = cmp.Or(w, affinity.Worker)

@@ -51,11 +51,22 @@ func (c *revisionController) addRevision(s *store.Service, nextSpec *api.Service
 	added.IsRollback = isRollback && !c.store.IsBelowLevel6()
 	kept := previous.Revisions
 	if index := c.findEvictedRevision(kept); index >= 0 {
-		kept = slices.Concat(kept[:index], kept[index+1:])
+		kept = deleteRevision(kept, index)
 	}
 	next := *previous
 	next.ParsedRevision, next.Revisions = store.ParseRevision(s.ID, added), append(slices.Clip(kept), added)
 	c.rules.replaceConfig(s, &next, isRollback, cause)
+}
+
+// deleteRevision returns a copy of revisions without the one at index, which is not the last. If that is a rollback, the next one
+// of the same release takes over the flag, so that the earlier releases remain undone.
+func deleteRevision(revisions []*api.Revision, index int) []*api.Revision {
+	deleted, kept := revisions[index], slices.Concat(revisions[:index], revisions[index+1:])
+	if deleted.GetIsRollback() && store.IsSameRelease(deleted.GetSpec(), kept[index].GetSpec()) {
+		kept[index] = kept[index].CloneVT()
+		kept[index].IsRollback = true
+	}
+	return kept
 }
 
 // makeRevision returns the revision with number that gives nextSpec to s, which is nil for a new service.
@@ -142,9 +153,11 @@ func (c currentRevisionRules) evaluateRevision(s *store.Service) api.RevisionOut
 	return outcome
 }
 
-// isLeavingFallback reports whether s is being rolled back to other tasks than those of its fallback.
+// isLeavingFallback reports whether s is being rolled back to other tasks than those of its fallback. A suspended rollback
+// has yet to do that.
 func isLeavingFallback(s *store.Service) bool {
-	return s.Rollout.IsRollingBack() && s.Config.Fallback != nil && store.ReplacesTasks(s.Config.Fallback.GetSpec(), s.Config.Spec)
+	isSuspendedRollback := s.Rollout.State == api.RolloutState_ROLLOUT_STATE_ROLLED_BACK && s.IsRolloutSuspended()
+	return (s.Rollout.IsRollingBack() || isSuspendedRollback) && s.Config.Fallback != nil && store.ReplacesTasks(s.Config.Fallback.GetSpec(), s.Config.Spec)
 }
 
 // repeatsSucceededRevision reports whether an earlier revision succeeded with the current spec, apart from secret versions.

@@ -81,7 +81,7 @@ func checkRollbackOfRotation(s *store.Service, target *api.Revision, next *api.S
 	hasCurrentVersions := func(other *api.ServiceSpec) bool {
 		return slices.EqualFunc(other.GetTask().GetSecrets(), current.GetTask().GetSecrets(), hasEqualVersion)
 	}
-	if len(s.Config.Retained) > 0 || hasCurrentVersions(target.GetSpec()) || !hasCurrentVersions(next) {
+	if len(s.Config.Retained) > 0 && !s.IsRolloutSuspended() || hasCurrentVersions(target.GetSpec()) || !hasCurrentVersions(next) {
 		return nil
 	}
 	for len(revisions) > 0 && spec.ServiceEqualsExceptSecretVersions(revisions[len(revisions)-1].GetSpec(), current) {

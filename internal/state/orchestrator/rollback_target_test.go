@@ -97,3 +97,43 @@ func TestRollbackPassesOverAReleaseThatAnEarlierRollbackHasUndone(t *testing.T) 
 	s.requireNoError(s.rollBackWeb(0))
 	s.requireContains(s.getService("web").Spec.Task.Image, "v1")
 }
+
+func TestRotationsDoNotMakeAServiceForgetItsRollback(t *testing.T) {
+	s, job := newRegionalSimulation(t, 1), makeScheduledJob("web", 1)
+	s.secretVersions["key"], job.Task.Secrets, job.Schedule = 1, []*api.SecretReference{{Name: "key"}}, nil
+	for _, image := range []string{"v1", "v2"} {
+		s.deployImage(job, image)
+		s.exitTasks(0)
+		s.advanceClock(10_000)
+	}
+	s.requireNoError(s.rollBackWeb(0))
+	for range maxRevisions {
+		s.rotateJobSecret()
+	}
+	s.deployImage(job, "v3")
+	s.requireNoError(s.rollBackWeb(0))
+	s.requireContains(s.getService("web").Spec.Task.Image, "v1")
+}
+
+// newEvictedServiceSimulation has deployed images in turn, and then lost worker-0, the only one that the service admits.
+func newEvictedServiceSimulation(t reporter, images ...string) (*simulation, *api.ServiceSpec) {
+	s, service := newRegionalSimulation(t, 2), makeServiceSpec("web", "", 2)
+	s.secretVersions["key"], service.Task.Secrets = 1, []*api.SecretReference{{Name: "key"}}
+	service.Placement, service.Update = &api.Placement{Constraints: []string{"node.hostname!=worker-1"}}, &api.UpdatePolicy{FailureAction: actionRollback}
+	for _, image := range images {
+		s.deployImage(service, image)
+		s.runSeconds(20)
+	}
+	s.setWorkersDown(true, 0)
+	s.passEvictionDelay()
+	return s, service
+}
+
+func TestUpdateThatSupersedesASuspendedRollbackReturnsToItsTarget(t *testing.T) {
+	s, service := newEvictedServiceSimulation(t, "v1", "v2")
+	s.requireNoError(s.rollBackWeb(0))
+	s.runUntilRolloutState(api.RolloutState_ROLLOUT_STATE_ROLLED_BACK, 0)
+	s.deployImage(service, "crash")
+	s.setWorkersDown(false, 0)
+	s.requireSettledImages(api.RolloutState_ROLLOUT_STATE_ROLLED_BACK, map[string]int{"v1": 2})
+}

@@ -110,7 +110,7 @@ func (s *simulation) checkUnplacedSlots(current *store.Service) {
 		if sl.Phase == store.PhaseUnplaced && !o.store.IsBelowLevel5() {
 			reason, r := o.scheduler.ExplainSlot(current, index+1), current.GetSlotRevision(sl)
 			if current.IsGlobal() {
-				r = current.GetGlobalSlotRevision(sl, o.store.Workers.Get(index))
+				r = current.GetGlobalSlotRevision(o.store, sl, o.store.Workers.Get(index))
 			}
 			s.require(reason != "waiting for the scheduler" && !o.volumes.canPrepareSlot(current, r, index+1),
 				"slot %d of %s could proceed, and its reason is: %s", index+1, current.GetName(), reason)

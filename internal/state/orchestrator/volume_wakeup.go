@@ -54,7 +54,7 @@ func (c *replicaController) wakeGlobalWriters() (isFinished bool) {
 			}
 			number := store.GetSlotNumber(key)
 			sl, w := s.GetSlot(number), c.store.Workers.Get(number-1)
-			c.store.Block.ScannedMountCount += c.store.MeasureVolumeCheck(s.GetGlobalSlotRevision(sl, w).Template, number)
+			c.store.Block.ScannedMountCount += c.store.MeasureVolumeCheck(s.GetGlobalSlotRevision(c.store, sl, w).Template, number)
 			c.wakeGlobalSlot(index, w)
 		}
 	}

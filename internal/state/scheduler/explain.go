@@ -100,7 +100,7 @@ func (sc *Scheduler) explainUnplaced(s *store.Service, number uint32) string {
 	if sc.FindAffinity(sc.getVolumePlacement().getNextRevision(s, number), number).AwaitsOthers() {
 		return sc.getVolumePlacement().explainAffinity(s, number)
 	}
-	if kind := sc.FindShortage(w, s.GetGlobalSlotRevision(s.GetSlot(number), w), number); kind != ShortageNone {
+	if kind := sc.FindShortage(w, s.GetGlobalSlotRevision(sc.store, s.GetSlot(number), w), number); kind != ShortageNone {
 		return fmt.Sprintf("%s on worker %s", shortageDescriptions[kind], w.Spec.GetName())
 	}
 	return fmt.Sprintf("worker %s is unavailable", w.Spec.GetName())

@@ -28,7 +28,7 @@ func (sc *Scheduler) awaitsReleasedResources(s *store.Service) bool {
 	if number, unplaced := s.FindFirstSlot(store.PhaseUnplaced); unplaced != nil {
 		if s.IsGlobal() {
 			w := sc.store.Workers.Get(number - 1)
-			return w != nil && sc.fitsAfterExits(w, s.GetGlobalSlotRevision(unplaced, w), number)
+			return w != nil && sc.fitsAfterExits(w, s.GetGlobalSlotRevision(sc.store, unplaced, w), number)
 		}
 		r := s.GetSlotRevision(unplaced)
 		affinity := sc.FindAffinity(r, number)

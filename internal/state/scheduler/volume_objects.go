@@ -318,7 +318,7 @@ func (sc objectPlacement) restrictByFence(affinity *Affinity, fence *statepb.Vol
 
 func (sc objectPlacement) getNextRevision(s *store.Service, number uint32) *store.ParsedRevision {
 	if s.IsGlobal() {
-		return s.GetGlobalSlotRevision(s.GetSlot(number), sc.store.Workers.Get(number-1))
+		return s.GetGlobalSlotRevision(sc.store, s.GetSlot(number), sc.store.Workers.Get(number-1))
 	}
 	return s.GetSlotRevision(s.GetSlot(number))
 }

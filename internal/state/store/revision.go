@@ -271,9 +271,10 @@ func (st *Store) retainConfig(s *Service, c *ServiceConfig, delta int) {
 	}
 }
 
-// GetGlobalSlotRevision returns the revision that sl starts on w: that of GetRunRevision if its own does not admit w.
-func (s *Service) GetGlobalSlotRevision(sl *Slot, w *Worker) *ParsedRevision {
-	if r := s.GetSlotRevision(sl); r.Placement.Admits(w.Terms) {
+// GetGlobalSlotRevision returns the revision that sl starts on w: that of GetRunRevision if its own does not admit w. During a canary
+// stage, such a slot waits until the rollout takes it.
+func (s *Service) GetGlobalSlotRevision(st *Store, sl *Slot, w *Worker) *ParsedRevision {
+	if r := s.GetSlotRevision(sl); r.Placement.Admits(w.Terms) || s.Rollout.Canaries != 0 && !st.IsBelowLevel6() {
 		return r
 	}
 	return s.Config.GetRunRevision()

@@ -25,6 +25,9 @@ type serviceIntent struct {
 	undoneImage, restoredImage string
 	// rotatedRevision is the one that the newest rotation has made, if that followed a finished update.
 	rotatedRevision uint64
+	// hasUnboundedUpdate is set from a rotation by the administrator until the end of the service's rollouts. The quota does not bind
+	// their second tasks, because the key may keep a usage that is above it.
+	hasUnboundedUpdate bool
 	// hasWorked holds the images that do not crash, and have had a ready task outside a rollout.
 	hasWorked map[string]bool
 	// priority is the last one that did not come with an unpromoted update.
@@ -81,6 +84,9 @@ func (w *workloadWorld) recordRevision(service *api.ServiceInfo) {
 		w.features[featureRollback], intent.image, intent.undoneImage = true, image, ""
 	}
 	intent.images[service.Revision] = image
+	if isRolloutFinished(service) && service.UpdatedTasks == service.DesiredTasks {
+		intent.hasUnboundedUpdate = false
+	}
 	if service.RolloutState == api.RolloutState_ROLLOUT_STATE_NONE || service.RolloutState == api.RolloutState_ROLLOUT_STATE_COMPLETED {
 		intent.hasWorked[image] = intent.hasWorked[image] || service.UpdatedTasks > 0 && w.releases[image].crashRounds == 0
 	}
@@ -141,7 +147,10 @@ func (w *workloadWorld) checkStops(service, before *api.ServiceInfo, stopped []*
 	if hasReadyTask || len(stoppedReady) == 0 || before == nil || service.Spec.Job || service.Spec.Global || service.DesiredTasks == 0 {
 		return
 	}
-	last, policy := stoppedReady[0], service.Spec.Update
+	// One block can end a move, and then stop the replacement.
+	last, policy := findFirst(stoppedReady, func(t *workloadTask) bool {
+		return !slices.ContainsFunc(stoppedReady, func(other *workloadTask) bool { return other.slot == t.slot && other.id > t.id })
+	}), service.Spec.Update
 	step := w.stepsByCommand[string(last.info.Cause.GetCommandId())]
 	isUnreadyReplica := func(t *workloadTask) bool {
 		return t.slot != last.slot && !t.isHeld && !t.isDisplaced && !slices.ContainsFunc(stopped, func(other *workloadTask) bool { return other.slot == t.slot })
@@ -249,7 +258,9 @@ func (w *workloadWorld) checkReservations() {
 		}
 	}
 	used := w.sumReservations(func(t *workloadTask) bool {
-		return strings.HasPrefix(t.service, teamPrefix) && !t.isDisplaced && !t.isHeld
+		isReplacement := func(other *workloadTask) bool { return other.slot == t.slot && (other.id > t.id || !t.info.Assigned) }
+		return strings.HasPrefix(t.service, teamPrefix) && !t.isDisplaced && !t.isHeld &&
+			(w.intents[t.service] == nil || !w.intents[t.service].hasUnboundedUpdate || !slices.ContainsFunc(w.listAssignedTasks(t.service), isReplacement))
 	})
 	if used > w.profile.quotaMillis {
 		reportViolation(LimitExceeded, "the tasks of the team reserve %d CPU millis, and its quota is %d", used, w.profile.quotaMillis)

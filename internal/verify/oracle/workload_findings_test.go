@@ -17,6 +17,9 @@ func TestWorkloadsThatHaveShownBugs(t *testing.T) {
 		"task restart beside a replica in a restart delay":    104147,
 		"restore of a job that the old cluster has stopped":   106035,
 		"rollback over a revision whose run succeeds later":   112432,
+		"canary release after a suspended rollback":           177012,
+		"rollback of a suspended rotation":                    156014,
+		"global slot that only the canaries' spec admits":     151713,
 	} {
 		require.Nil(t, GenerateHistory(seed, WithWorkloads).Run(NewStatistics()), name)
 	}

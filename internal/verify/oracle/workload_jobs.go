@@ -1,6 +1,7 @@
 package oracle
 
 import (
+	"cmp"
 	"fmt"
 
 	"github.com/quorate/quorate/api"
@@ -24,6 +25,8 @@ type workRecord struct {
 	completedTask            *workloadTask
 	// isCompletionKnown is set if the managers have had the completion, or have lost it only in a restore.
 	isCompletionKnown bool
+	// isUnknown is set if only a cluster that a restore has replaced has assigned the work.
+	isUnknown bool
 }
 
 func isAtMostOnce(service *api.ServiceInfo) bool {
@@ -41,10 +44,16 @@ func formatRun(run *api.JobRun) string {
 // registerJobTask judges the assignment of t.
 func (w *workloadWorld) registerJobTask(service *api.ServiceInfo, t *workloadTask) {
 	intent, run := w.intents[t.service], service.JobStatus.GetLastRun()
-	t.work = &workID{image: t.release.image, run: formatRun(run), slot: t.slot}
+	work := workID{image: t.release.image, run: formatRun(run), slot: t.slot}
 	if service.Spec.Schedule == nil {
-		t.work.epoch = intent.epochs[t.release.image]
+		work.epoch = intent.epochs[t.release.image]
 	}
+	if !t.info.Assigned {
+		// The block has stopped t again. It never runs, but its run has begun.
+		w.works[work] = cmp.Or(w.works[work], &workRecord{})
+		return
+	}
+	t.work = &work
 	isFirstOfRun := true
 	for id := range w.works {
 		isFirstOfRun = isFirstOfRun && (id.run != t.work.run || id.image != t.work.image)
@@ -53,7 +62,7 @@ func (w *workloadWorld) registerJobTask(service *api.ServiceInfo, t *workloadTas
 		w.works[*t.work] = &workRecord{}
 	}
 	record := w.works[*t.work]
-	record.newestTaskID, w.features[featureJob] = t.id, true
+	record.newestTaskID, record.isUnknown, w.features[featureJob] = t.id, false, true
 	switch schedule := service.Spec.Schedule; {
 	case record.isCompletionKnown:
 		reportViolation(JobRepeated, "%v repeats the work that %v has completed", t, record.completedTask)
@@ -95,7 +104,7 @@ func (w *workloadWorld) recordJobExit(t *workloadTask) {
 func (w *workloadWorld) countCompletedSlots(image, run string) (completedCount, uncompletedCount uint32) {
 	isCompleted := map[uint32]bool{}
 	for id, record := range w.works {
-		if id.image == image && id.run == run && record.startCount > 0 {
+		if id.image == image && id.run == run && record.startCount > 0 && (!record.isUnknown || record.completedTask != nil) {
 			isCompleted[id.slot] = isCompleted[id.slot] || record.completedTask != nil
 		}
 	}
@@ -175,9 +184,13 @@ func (w *workloadWorld) forgetUnforeseeableWork(backup *workloadBackup) {
 			isForeseeable = isForeseeable || id.image == intent.image && (service.Spec.Schedule != nil || id.epoch == intent.epochs[id.image]) &&
 				id.run == formatRun(service.JobStatus.GetLastRun()) && (service.Spec.Global || !intent.hasShrunk && id.slot <= service.Spec.GetReplicas())
 		}
-		if earlier, isInBackup := backup.works[id]; isForeseeable {
-			record.isCompletionKnown = record.completedTask != nil
-		} else if isInBackup {
+		if record.completedTask != nil {
+			record.completedTask.isFromBackup = true
+		}
+		earlier := backup.works[id]
+		if isInBackup := earlier.newestTaskID != 0 && !earlier.isUnknown; isForeseeable {
+			record.isCompletionKnown, record.isUnknown = record.completedTask != nil, !isInBackup
+		} else if earlier.newestTaskID != 0 {
 			record.isCompletionKnown = earlier.isCompletionKnown
 		} else {
 			*record = workRecord{}

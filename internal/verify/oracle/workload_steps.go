@@ -322,6 +322,10 @@ func isRolloutPaused(service *api.ServiceInfo) bool {
 		service.RolloutState == api.RolloutState_ROLLOUT_STATE_PAUSED_BY_OPERATOR
 }
 
+func isRolloutFinished(service *api.ServiceInfo) bool {
+	return service.RolloutState == api.RolloutState_ROLLOUT_STATE_COMPLETED || service.RolloutState == api.RolloutState_ROLLOUT_STATE_ROLLED_BACK
+}
+
 func isRolloutRunning(service *api.ServiceInfo) bool {
 	return service.RolloutState == api.RolloutState_ROLLOUT_STATE_UPDATING || service.RolloutState == api.RolloutState_ROLLOUT_STATE_ROLLING_BACK
 }
@@ -385,6 +389,9 @@ func (w *workloadWorld) rotateSecret() outcome {
 		for _, before := range previous {
 			if after := w.findService(before.Spec.Name); before.RolloutState == api.RolloutState_ROLLOUT_STATE_COMPLETED && after.Revision > before.Revision && !after.Spec.Job {
 				w.intents[before.Spec.Name].rotatedRevision = after.Revision
+			}
+			if signer == administratorKey && w.findService(before.Spec.Name).Revision > before.Revision {
+				w.intents[before.Spec.Name].hasUnboundedUpdate = true
 			}
 		}
 		for _, t := range w.tasks {

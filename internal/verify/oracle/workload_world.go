@@ -256,7 +256,7 @@ func (w *workloadWorld) registerTask(info *api.TaskInfo) {
 	if service.GetSpec().GetGlobal() {
 		t.slot = t.agent.index + 1
 	}
-	if service.GetSpec().GetJob() && info.Assigned {
+	if service.GetSpec().GetJob() {
 		w.registerJobTask(service, t)
 	}
 }

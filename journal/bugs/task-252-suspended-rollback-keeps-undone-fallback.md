@@ -1,0 +1,14 @@
+# TASK-252: an update after a suspended rollback fell back to the undone release
+
+**Found by** the [workload histories](../workload-histories.md), in about one of 30,000.
+
+**How it showed.** `service rollback` went from v2 to v1 while no worker had room for v1, so the rollback was suspended. An update to v3 then failed, and its automatic rollback restored v2.
+In another history, a rollback after a suspended rotation of a secret applied, and changed nothing.
+
+**Cause.** A suspended rollout has the state of a finished one and the retained revisions of an unfinished one. The rule that makes a rollback's target the next fallback read the state, and the check for a rotation read the revisions.
+
+**Fix.** At level 6, a suspended rollback counts as leaving its fallback, and a rollback that would only keep the versions of a suspended rotation is rejected.
+
+**Tests.** `TestUpdateThatSupersedesASuspendedRollbackReturnsToItsTarget`, and two seeds in `TestWorkloadsThatHaveShownBugs`.
+
+**Cost.** As during any rollback, an update with canaries is rejected while tasks of the undone release remain.
