@@ -1,6 +1,7 @@
 package manager
 
 import (
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -60,4 +61,25 @@ func TestBulkCommandWaitsForTheCommitOfEarlierOnesAndOthersDoNot(t *testing.T) {
 	require.Zero(t, proposeBlock())
 	leader.committedLargeBytes.Store(head.largeBytes)
 	require.Equal(t, 1, proposeBlock(), "after the commit")
+}
+
+func TestBlockEndsAfterTheRoundThatReachesItsOperationTarget(t *testing.T) {
+	const operationCount = 100
+	for level, expectedCount := range map[uint32]int{5: 101, state.FeatureLevel: 41} {
+		chain := managertest.NewChainAtLevel(t, level)
+		leader := application{newDetachedManager(chain)}
+		scale := &api.Operation{Kind: &api.Operation_ScaleService{ScaleService: &api.ScaleService{Name: "a"}}}
+		signCommand := func(signer int, sequence uint64) *state.Command {
+			return chain.SignCommand(signer, &api.Command{Sequence: sequence, Operations: slices.Repeat([]*api.Operation{scale}, operationCount)})
+		}
+		for sequence := range uint64(100) {
+			leader.pool.Add([]*state.Command{signCommand(0, sequence+1)}, nil, time.Now().Add(-time.Minute))
+		}
+		newest := signCommand(1, 1)
+		leader.pool.Add([]*state.Command{newest}, nil, time.Now())
+		block := checkOwnPayload(t, chain, leader.Manager)
+		require.Len(t, block.Commands, expectedCount, "level %d", level)
+		require.Contains(t, block.Commands, newest)
+		require.Equal(t, pool.BlockUsage{IsFull: level > 5}, describeUsage(chain.State, block.Commands, 0), "level %d", level)
+	}
 }

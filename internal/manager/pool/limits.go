@@ -23,6 +23,10 @@ const (
 	// administrator from removing them.
 	signerReserveBytes = 16 << 10
 
+	// targetBlockOperations keeps a block of commands with several operations about as short as a full one of single operations,
+	// because a new command waits for several blocks.
+	targetBlockOperations = 4096
+
 	// maxSubscribers bounds the streams that wait for one command's receipt. The oldest is dropped.
 	maxSubscribers = 4
 

@@ -84,6 +84,12 @@ func compareCandidates(left, right candidate) int {
 	return left.arrival.Compare(right.arrival)
 }
 
+// ReachesOperationTarget reports whether a block on parent with operationCount operations gives no signer another turn. A follower of
+// release 0.5.0 would time the leader for the commands that it postpones, so that holds only from feature level 6.
+func ReachesOperationTarget(parent *state.State, operationCount int) bool {
+	return operationCount >= targetBlockOperations && !parent.IsBelowLevel6()
+}
+
 // Select returns the commands of a block on parent, within byteBudget. Signers take turns, so a large backlog
 // displaces only itself. It adds bulk commands only while those are below bulkBudget.
 func (p *Pool) Select(parent *state.State, byteBudget, bulkBudget int) []*api.SignedCommand {
@@ -99,7 +105,8 @@ func (p *Pool) Select(parent *state.State, byteBudget, bulkBudget int) []*api.Si
 
 	var selected []*api.SignedCommand
 	fieldBudget := validity.MaxPayloadFields
-	for len(queues) > 0 {
+	// Each signer gets its first turn whatever the operations of the others.
+	for operationCount := 0; len(queues) > 0 && !ReachesOperationTarget(parent, operationCount); {
 		remaining := queues[:0]
 		for _, queue := range queues {
 			signed, fieldCount := queue[0].command.Signed, parent.CountFields(queue[0].command)
@@ -111,6 +118,7 @@ func (p *Pool) Select(parent *state.State, byteBudget, bulkBudget int) []*api.Si
 				bulkBudget -= size
 			}
 			selected, byteBudget, fieldBudget = append(selected, signed), byteBudget-size, fieldBudget-fieldCount
+			operationCount += len(queue[0].command.Body.Operations)
 			if len(queue) > 1 {
 				remaining = append(remaining, queue[1:])
 			}

@@ -15,8 +15,42 @@ import (
 // The zero value is empty.
 type Table[K Key, V api.Message] struct {
 	rows Map[K, V]
-	// written lists the writes since the last Flush, in their order.
-	written []rowWrite[K, V]
+	// unflushed has the writes since the last Flush.
+	unflushed writeList[K, V]
+}
+
+// writeList lists writes in their order: those of inherited, and then written. A block forks its state for many of its
+// commands, so a fork must not copy the earlier writes.
+type writeList[K Key, V any] struct {
+	// inherited is never modified, and is nil or has a write.
+	inherited *writeList[K, V]
+	written   []rowWrite[K, V]
+}
+
+func (l *writeList[K, V]) fork() writeList[K, V] {
+	if len(l.written) == 0 {
+		return writeList[K, V]{inherited: l.inherited}
+	}
+	return writeList[K, V]{inherited: new(*l)}
+}
+
+func (l *writeList[K, V]) addWrite(write rowWrite[K, V]) { l.written = append(l.written, write) }
+
+// listWrites returns all writes. The caller must not modify them.
+func (l *writeList[K, V]) listWrites() []rowWrite[K, V] {
+	if l.inherited == nil {
+		return l.written
+	}
+	count := 0
+	for part := l; part != nil; part = part.inherited {
+		count += len(part.written)
+	}
+	writes := make([]rowWrite[K, V], count)
+	for part := l; part != nil; part = part.inherited {
+		count -= len(part.written)
+		copy(writes[count:], part.written)
+	}
+	return writes
 }
 
 type rowWrite[K Key, V any] struct {
@@ -27,7 +61,7 @@ type rowWrite[K Key, V any] struct {
 
 // Fork returns an independent copy in O(1). It inherits the writes that have not been flushed.
 func (t *Table[K, V]) Fork() Table[K, V] {
-	return Table[K, V]{rows: t.rows.Fork(), written: slices.Clip(t.written)}
+	return Table[K, V]{rows: t.rows.Fork(), unflushed: t.unflushed.fork()}
 }
 
 // Len returns the number of rows.
@@ -60,14 +94,14 @@ func (t *Table[K, V]) Descend(last K) iter.Seq2[K, V] { return t.rows.Descend(la
 // Set stores row under key. The caller must not modify row afterwards.
 func (t *Table[K, V]) Set(key K, row V) {
 	t.rows.Set(key, row)
-	t.written = append(t.written, rowWrite[K, V]{key: key, row: row})
+	t.unflushed.addWrite(rowWrite[K, V]{key: key, row: row})
 }
 
 // Delete removes key, and reports whether it was present.
 func (t *Table[K, V]) Delete(key K) bool {
 	found := t.rows.Delete(key)
 	if found {
-		t.written = append(t.written, rowWrite[K, V]{key: key, isDeleted: true})
+		t.unflushed.addWrite(rowWrite[K, V]{key: key, isDeleted: true})
 	}
 	return found
 }
@@ -76,7 +110,7 @@ func (t *Table[K, V]) Delete(key K) bool {
 func (t *Table[K, V]) Take(key K) (V, bool) {
 	row, found := t.rows.Take(key)
 	if found {
-		t.written = append(t.written, rowWrite[K, V]{key: key, isDeleted: true})
+		t.unflushed.addWrite(rowWrite[K, V]{key: key, isDeleted: true})
 	}
 	return row, found
 }
@@ -86,12 +120,13 @@ var noWrites = binary.AppendUvarint(nil, 0)
 // Flush writes the number of keys written since the last Flush, then each of them in order with its row or a
 // tombstone, to hasher, which must not fail. The output is self-delimiting: flush all tables in a fixed order.
 func (t *Table[K, V]) Flush(hasher io.Writer) {
-	if len(t.written) == 0 {
+	written := t.unflushed.listWrites()
+	if len(written) == 0 {
 		_, _ = hasher.Write(noWrites)
 		return
 	}
-	written, positions := t.written, t.listLastWrites()
-	t.written = nil
+	positions := listLastWrites(written)
+	t.unflushed = writeList[K, V]{}
 	buffer := binary.AppendUvarint(make([]byte, 0, typicalRowBytes), uint64(len(positions)))
 	for _, position := range positions {
 		_, _ = hasher.Write(buffer)
@@ -105,9 +140,9 @@ func (t *Table[K, V]) Flush(hasher io.Writer) {
 	_, _ = hasher.Write(buffer)
 }
 
-// listLastWrites returns the position in t.written of the last write of each key, in key order.
-func (t *Table[K, V]) listLastWrites() []int32 {
-	written, positions := t.written, make([]int32, len(t.written))
+// listLastWrites returns the position in written of the last write of each key, in key order.
+func listLastWrites[K Key, V any](written []rowWrite[K, V]) []int32 {
+	positions := make([]int32, len(written))
 	for index := range positions {
 		positions[index] = int32(index)
 	}
