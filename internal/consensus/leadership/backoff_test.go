@@ -68,3 +68,21 @@ func TestFaultyManagerCannotProlongABackoff(t *testing.T) {
 	require.False(t, f.IsBackingOff())
 	require.Equal(t, ordinaryTimeout, f.GetTimeout(0))
 }
+
+// The leader's last pings take half of queueDelay, the view change takes twice that delay, and commits must resume within 10 s.
+func TestFrozenLeaderIsDetectedEarlyDuringABackoff(t *testing.T) {
+	const queueDelay = 2400 * millisecond
+	f := newFixture(0)
+	f.startTerm(1)
+	f.recordEchoes(echoCount, queueDelay, 1, 2, 3)
+	frozenAt := f.now
+	f.RecordPing(frozenAt, 1, true)
+	for hasFailed := false; !hasFailed; hasFailed, _ = f.CheckLeader(f.now, &Progress{}) {
+		f.now = f.now.Add(100 * millisecond)
+		f.RecordPing(f.now, 2, true)
+		f.RecordPing(f.now, 3, true)
+	}
+	require.True(t, f.IsBackingOff())
+	require.Greater(t, f.now.Sub(frozenAt), 2*pingTimeout)
+	require.Less(t, f.now.Sub(frozenAt), 3*time.Second)
+}

@@ -185,10 +185,29 @@ func (p *Policy) IsAvailable(now time.Time, peer int) bool {
 	if peer == p.self {
 		return true
 	}
-	// This manager has read no ping during its own pause.
 	link := &p.network.links[peer]
-	silence := now.Sub(link.lastSeenAt) - p.measurePause(link.lastSeenAt, now)
-	return link.isConnected && link.isVoting && silence < pingTimeout+p.getBackoffAllowance()
+	return link.isConnected && link.isVoting && p.measureSilence(now, peer) < p.getSilenceTimeout(now, peer)
+}
+
+// measureSilence returns the time since the last ping of peer. This manager has read none during its own pause.
+func (p *Policy) measureSilence(now time.Time, peer int) time.Duration {
+	lastSeenAt := p.network.links[peer].lastSeenAt
+	return now.Sub(lastSeenAt) - p.measurePause(lastSeenAt, now)
+}
+
+// getSilenceTimeout returns the silence after which peer is unavailable. A standing queue delays all pings alike, so the
+// allowance of a backoff applies only while the pings of another peer are missing too.
+func (p *Policy) getSilenceTimeout(now time.Time, peer int) time.Duration {
+	if !p.IsBackingOff() {
+		return pingTimeout
+	}
+	for other := range p.peers {
+		if other != peer && other != p.self && p.measureSilence(now, other) >= pingTimeout {
+			return pingTimeout + p.getBackoffAllowance()
+		}
+	}
+	// The peer sends fewer pings, and its own half of the queue may have doubled.
+	return pingTimeout + max(p.GetMinPingInterval(), p.backoff.queueDelay/2)
 }
 
 // IsCongested reports whether the probes of peer have stopped returning in time, or this manager backs off. What peer has been
