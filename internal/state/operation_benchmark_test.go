@@ -162,6 +162,13 @@ func BenchmarkLongestOperations(b *testing.B) {
 			c.applyOperations(buildDeploy("web", 0))
 			return repeat(buildGrantLogAccess("web", deriveSealingKey("reader").PublicKey().Bytes()))
 		}},
+		{"service.deploy with volumes", func(c *cluster) operations {
+			c.applyOperations(buildAddContainerWorker("w0"))
+			mounts := lo.Times(64, func(index int) *api.Mount {
+				return &api.Mount{Source: fmt.Sprint("a", strings.Repeat("{{.Task.Slot}}", 17), "-", index)}
+			})
+			return buildEach(12, "s", func(name string) *api.Operation { return buildMountingDeploy(name, 4, mounts...) })
+		}},
 		{"service.deploy", func(c *cluster) operations {
 			permissions := lo.Times(510, func(index int) string { return fmt.Sprint("bind:/", strings.Repeat("a/", 100), index) })
 			c.applyOperations(buildUpdateGrant("shop_web", strings.Join(permissions, " "), ""), buildLargeDeploy())

@@ -35,6 +35,11 @@ type Binding struct {
 	source        string
 	// options holds the sorted options of the mount.
 	options []*api.Label
+
+	// The budgets charge the comparison of two mounts alike for all names, so it must not search a pattern or build a string.
+	// patternParts is Pattern split at {{.Task.Slot}} if IsPerSlot is set, and firstSource is GetSource(1).
+	patternParts []string
+	firstSource  string
 }
 
 // ListBindings returns the bindings of the mounts of service that are not disposable.
@@ -91,6 +96,12 @@ func (b *Binding) resolveVolume(service *api.ServiceSpec) {
 	}
 	// The braces of a host path are no placeholder.
 	b.IsPerSlot = strings.Contains(b.Pattern, slotPlaceholder) && (b.Kind != api.VolumeKind_VOLUME_KIND_HOST_PATH || b.Mount.GetVolume() != "")
+	if b.IsPerSlot {
+		b.patternParts = strings.Split(b.Pattern, slotPlaceholder)
+	}
+	if b.firstSource = b.source; b.Kind != api.VolumeKind_VOLUME_KIND_HOST_PATH {
+		b.firstSource = expandSlot(b.source, 1)
+	}
 }
 
 func (b *Binding) resolveInstance(service *api.ServiceSpec) {
@@ -114,36 +125,39 @@ func (b *Binding) GetVolumeName(slot uint32) string {
 	if !b.IsPerSlot {
 		return b.Pattern
 	}
-	return expandSlot(b.Pattern, slot)
+	return strings.Join(b.patternParts, strconv.FormatUint(uint64(slot), 10))
 }
 
 // HasName reports whether GetVolumeName(slot) is name, without building that string.
 func (b *Binding) HasName(slot uint32, name string) bool {
-	pattern := b.Pattern
-	for b.IsPerSlot {
-		text, rest, hasPlaceholder := strings.Cut(pattern, slotPlaceholder)
-		if !hasPlaceholder {
-			break
-		}
-		var buffer [10]byte
-		digits := strconv.AppendUint(buffer[:0], uint64(slot), 10)
-		end := len(text) + len(digits)
-		if len(name) < end || name[:len(text)] != text || name[len(text):end] != string(digits) {
+	if !b.IsPerSlot {
+		return b.Pattern == name
+	}
+	var buffer [10]byte
+	digits := strconv.AppendUint(buffer[:0], uint64(slot), 10)
+	placeholderCount := len(b.patternParts) - 1
+	if len(name) != len(b.Pattern)+placeholderCount*(len(digits)-len(slotPlaceholder)) {
+		return false
+	}
+	for _, text := range b.patternParts[:placeholderCount] {
+		if text != "" && name[:len(text)] != text {
 			return false
 		}
-		pattern, name = rest, name[end:]
+		for index, digit := range digits {
+			if name[len(text)+index] != digit {
+				return false
+			}
+		}
+		name = name[len(text)+len(digits):]
 	}
-	return pattern == name
+	return name == b.patternParts[placeholderCount]
 }
 
 // GetSource returns the source of the volume that slot would create.
 func (b *Binding) GetSource(slot uint32) string {
-	switch {
-	case b.Kind == api.VolumeKind_VOLUME_KIND_HOST_PATH:
-		return b.source
-	case !b.IsPerSlot:
-		// All slots use one volume, whatever the source says.
-		slot = 1
+	// All slots use one volume unless IsPerSlot is set, whatever the source says.
+	if slot == 1 || !b.IsPerSlot || b.Kind == api.VolumeKind_VOLUME_KIND_HOST_PATH {
+		return b.firstSource
 	}
 	return expandSlot(b.source, slot)
 }
