@@ -34,6 +34,8 @@ type Client struct {
 	receiptMutex sync.Mutex
 	// preferredManager is the index of the manager that reads ask for large results.
 	preferredManager atomic.Int32
+	// bypassSlots has an element for each second stream to a manager.
+	bypassSlots chan struct{}
 	// sendSignal and lookupSignal wake runSendLoop and runLookups.
 	sendSignal, lookupSignal wait.Signal
 
@@ -63,6 +65,7 @@ func Dial(ctx context.Context, config Config, options ...Option) (*Client, error
 		settings:      settings,
 		key:           config.Key,
 		configPath:    config.Path,
+		bypassSlots:   make(chan struct{}, maxBypassStreams),
 		sendSignal:    wait.NewSignal(),
 		lookupSignal:  wait.NewSignal(),
 		changed:       make(chan struct{}),

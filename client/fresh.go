@@ -18,7 +18,8 @@ import (
 // height that is far away, which the fourth reply replaces. If managers cannot report their heights, or that takes too
 // long, the read waits for their certificates instead.
 func (c *Client) readFreshPage(ctx context.Context, current *epoch, query *api.Query) (page, error) {
-	ctx, cancel := c.withReadTimeout(ctx, current)
+	// A single sender cannot prolong the certified read, whose end also ends this one.
+	ctx, cancel := c.withReadTimeout(ctx, current, func(context.Context, int) bool { return true })
 	defer cancel()
 	query = query.CloneVT()
 	startedAt, replies := time.Now(), make(chan uint64, certificate.ManagerCount)

@@ -81,6 +81,9 @@ const (
 	minTransferBytes      = 32 << 10
 	maxTransferTime       = 5 * time.Minute
 	transferCheckInterval = 250 * time.Millisecond
+	// At most maxBypassStreams reads have a second stream at once, and each receives at most maxBypassMessages on it.
+	maxBypassStreams  = 8
+	maxBypassMessages = 256
 	// pinRenewalInterval is well below the 10 s for which a manager keeps the state of a page that has a successor.
 	pinRenewalInterval = 3 * time.Second
 	// maxSmallWorkerCount is the most named workers for which every manager sends the result, not only its digest.

@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/protobuf/encoding/protowire"
@@ -63,16 +64,21 @@ type pageRead struct {
 
 	problems     [certificate.ManagerCount]error
 	pinnedFailed [certificate.ManagerCount]bool
+
+	// hasTarget is targetKnown for isExcusedBySender, which alone uses isBypassed.
+	hasTarget  atomic.Bool
+	isBypassed [certificate.ManagerCount]bool
 }
 
 // readPage returns the result of query at height, or a fresh one if height is 0.
 func (c *Client) readPage(ctx context.Context, current *epoch, query *api.Query, height uint64) (page, error) {
-	ctx, cancel := c.withReadTimeout(ctx, current)
-	defer cancel()
 	r := &pageRead{
 		client: c, epoch: current, query: api.Encode(query), target: page{height: height}, targetKnown: height != 0,
 		attempts: make(chan attempt[pageReply], certificate.ManagerCount), bodies: map[certificate.Hash]attempt[[]byte]{},
 	}
+	r.hasTarget.Store(r.targetKnown)
+	ctx, cancel := c.withReadTimeout(ctx, current, r.isExcusedBySender)
+	defer cancel()
 	// A small result is cheaper to receive four times than to risk a round trip for.
 	small := isResultSmall(query)
 	r.bodySource = int(c.preferredManager.Load())
@@ -88,6 +94,7 @@ func (c *Client) readPage(ctx context.Context, current *epoch, query *api.Query,
 		select {
 		case received := <-r.attempts:
 			r.recordAttempt(received)
+			r.hasTarget.Store(r.targetKnown)
 		case <-bodyTimer:
 			if c.countTransfers(current) >= certificate.Witnesses {
 				// One of two senders is honest, and a further copy would only slow its transfer.

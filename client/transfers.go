@@ -22,19 +22,19 @@ func (c *Client) countTransfers(current *epoch) (count int) {
 }
 
 // isReadDelayedByTransfer reports whether a large message is arriving, and a read can succeed once it has. A single sender
-// may be faulty, so it counts only beside two other managers that serve fresh reads.
-func (c *Client) isReadDelayedByTransfer(current *epoch) bool {
+// may be faulty, so it counts only beside two other managers that serve fresh reads, and if isExcusedBySender holds for its index.
+func (c *Client) isReadDelayedByTransfer(current *epoch, isExcusedBySender func(index int) bool) bool {
+	transferCount, servingCount, senderIndex := 0, 0, noManager
 	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	transferCount, servingCount := 0, 0
 	for index := range certificate.ManagerCount {
 		if current.isTransferring(index) {
-			transferCount++
+			transferCount, senderIndex = transferCount+1, index
 		} else if readiness, _ := current.getReadiness(index, time.Now()); readiness.GetReadHeight() != 0 {
 			servingCount++
 		}
 	}
-	return transferCount >= certificate.Witnesses || transferCount == 1 && transferCount+servingCount >= certificate.Quorum
+	c.mutex.Unlock()
+	return transferCount >= certificate.Witnesses || transferCount == 1 && transferCount+servingCount >= certificate.Quorum && isExcusedBySender(senderIndex)
 }
 
 // isTransferring reports whether a large message is arriving from manager index. The caller holds Client.mutex.
@@ -43,15 +43,18 @@ func (e *epoch) isTransferring(index int) bool {
 }
 
 // withReadTimeout returns a context that ends after the ready timeout. For up to maxTransferTime, that timeout starts
-// again while isReadDelayedByTransfer holds.
-func (c *Client) withReadTimeout(ctx context.Context, current *epoch) (context.Context, context.CancelFunc) {
+// again while isReadDelayedByTransfer holds. One goroutine calls isExcusedBySender, with the returned context.
+func (c *Client) withReadTimeout(
+	ctx context.Context, current *epoch, isExcusedBySender func(ctx context.Context, index int) bool,
+) (context.Context, context.CancelFunc) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	startedAt := time.Now()
 	// Most reads end before the first check.
 	firstCheck := time.AfterFunc(min(transferCheckInterval, c.readyTimeout), func() {
 		defer cancel(errReadyTimeout)
 		for deadline := startedAt.Add(c.readyTimeout); ; {
-			if c.isReadDelayedByTransfer(current) && time.Since(startedAt) < maxTransferTime {
+			isDelayed := c.isReadDelayedByTransfer(current, func(index int) bool { return isExcusedBySender(ctx, index) })
+			if isDelayed && time.Since(startedAt) < maxTransferTime {
 				deadline = time.Now().Add(c.readyTimeout)
 			}
 			if remaining := time.Until(deadline); remaining <= 0 || wait.Sleep(ctx, min(transferCheckInterval, remaining)) != nil {

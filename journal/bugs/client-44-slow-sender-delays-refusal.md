@@ -7,4 +7,4 @@ arriving from any manager. Without a quorum, a faulty manager that never finishe
 
 **Test.** `TestOneSlowSenderDoesNotPostponeTheRefusalOfARead` took 5 minutes of virtual time without the fix.
 
-**Limit.** With one manager down, a read needs the sender, and a slow one cannot be told from a faulty one.
+**Limit.** With one manager down, a read needs the sender. [CLIENT-98](client-98-slow-sender-beside-absent-manager.md) has the fix for that.
