@@ -1,15 +1,17 @@
 package worker
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"github.com/samber/lo"
 
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/async/wait"
@@ -69,29 +71,46 @@ func (m swarmViewManager) RequestView(ctx context.Context, request *workerpb.Swa
 	}
 }
 
-// startSwarmViewPollers keeps one poller for each task that has the socket of the Swarm API, until ctx ends.
+// swarmViewGroup identifies the tasks that have one view: those with specHash or, if the agent has no record of it, the one with taskID.
+type swarmViewGroup struct {
+	specHash certificate.Hash
+	taskID   uint64
+}
+
+func (a *Agent) groupSwarmTasks(taskIDs []uint64) map[swarmViewGroup][]uint64 {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	return lo.GroupBy(taskIDs, func(taskID uint64) swarmViewGroup {
+		if known := a.tasks[taskID]; known != nil {
+			return swarmViewGroup{specHash: known.SpecHash}
+		}
+		return swarmViewGroup{taskID: taskID}
+	})
+}
+
+// startSwarmViewPollers keeps one poller for each group of tasks that have the socket of the Swarm API, until ctx ends. The requests of
+// all pollers use the worker's one share of each manager.
 func (a *Agent) startSwarmViewPollers(ctx context.Context) {
 	consumer, servesViews := a.config.Endpoints.(swarmapi.Consumer)
 	if !servesViews {
 		return
 	}
 	a.background.Go(func() {
-		pollers := map[uint64]context.CancelFunc{}
+		pollers := map[swarmViewGroup]*swarmViewPoller{}
 		for ctx.Err() == nil {
 			_, _, hasLease := a.listSwarmViewManagers(0)
-			taskIDs := consumer.MaintainSwarmSockets(ctx, hasLease)
-			for taskID, stop := range pollers {
-				if !slices.Contains(taskIDs, taskID) {
-					stop()
-					delete(pollers, taskID)
+			groups := a.groupSwarmTasks(consumer.MaintainSwarmSockets(ctx, hasLease))
+			for group, p := range pollers {
+				if groups[group] == nil {
+					p.stop()
+					delete(pollers, group)
 				}
 			}
-			for _, taskID := range taskIDs {
-				if pollers[taskID] == nil {
-					pollerContext, stop := context.WithCancel(ctx)
-					pollers[taskID] = stop
-					p := &swarmViewPoller{Agent: a, consumer: consumer, taskID: taskID, mirror: swarmapi.NewMirror(taskID), turn: rand.N(certificate.ManagerCount)}
-					a.background.Go(func() { p.run(pollerContext) })
+			for group, taskIDs := range groups {
+				if p := pollers[group]; p != nil {
+					p.setTasks(taskIDs)
+				} else {
+					pollers[group] = a.startSwarmViewPoller(ctx, consumer, taskIDs)
 				}
 			}
 			select {
@@ -116,15 +135,36 @@ func (a *Agent) listSwarmViewManagers(turn int) (managers []swarmapi.Manager, ma
 	return managers, mark, a.guard.CheckLease(time.Now()) == nil && mark.Epoch == a.guard.GetManagers().Epoch()
 }
 
-// swarmViewPoller reads the view of one task. The managers choose its height in turn.
+// swarmViewPoller reads the view of one swarmViewGroup. The managers choose its height in turn.
 type swarmViewPoller struct {
 	*Agent
 	consumer swarmapi.Consumer
-	taskID   uint64
-	mirror   *swarmapi.Mirror
-	turn     int
+	stop     context.CancelFunc
+	// taskIDs is never empty, and hasNewTask follows an addition to it.
+	taskIDs    atomic.Pointer[[]uint64]
+	hasNewTask wait.Signal
+
+	mirror swarmapi.Mirror
+	// view is the newest result of mirror, and hasView holds the tasks for which the consumer has stored it.
+	view    []byte
+	hasView map[uint64]bool
+	turn    int
 	// position is that of the stored view. Each view is newer, so the age of a view rises while no block commits.
 	position guard.Position
+}
+
+func (a *Agent) startSwarmViewPoller(ctx context.Context, consumer swarmapi.Consumer, taskIDs []uint64) *swarmViewPoller {
+	p := &swarmViewPoller{Agent: a, consumer: consumer, hasNewTask: wait.NewSignal(), turn: rand.N(certificate.ManagerCount)}
+	p.taskIDs.Store(&taskIDs)
+	ctx, p.stop = context.WithCancel(ctx)
+	a.background.Go(func() { p.run(ctx) })
+	return p
+}
+
+func (p *swarmViewPoller) setTasks(taskIDs []uint64) {
+	if previous := *p.taskIDs.Swap(&taskIDs); !lo.Every(previous, taskIDs) {
+		p.hasNewTask.Notify()
+	}
 }
 
 func (p *swarmViewPoller) run(ctx context.Context) {
@@ -137,9 +177,13 @@ func (p *swarmViewPoller) run(ctx context.Context) {
 			// The next manager takes the turn of one that may be faulty.
 			delay = 0
 		} else if failureCount == 2*certificate.ManagerCount && ctx.Err() == nil {
-			p.config.Logger.Warn("cannot read the view of the Swarm API; the task keeps its last one", "task", p.taskID, "error", err)
+			p.config.Logger.Warn("cannot read the view of the Swarm API; the task keeps its last one", "task", (*p.taskIDs.Load())[0], "error", err)
 		}
-		_ = wait.Sleep(ctx, delay)
+		select {
+		case <-ctx.Done():
+		case <-p.hasNewTask:
+		case <-time.After(delay):
+		}
 	}
 }
 
@@ -154,21 +198,31 @@ func (p *swarmViewPoller) refreshView(ctx context.Context) error {
 	if !p.position.IsBefore(mark) {
 		minHeight = p.position.Height + 1
 	}
-	update, err := p.mirror.Refresh(ctx, managers, minHeight)
+	// The managers refuse a task that they have removed, so a failed request is repeated for another.
+	taskIDs := *p.taskIDs.Load()
+	update, err := p.mirror.Refresh(ctx, managers, lo.Sample(taskIDs), minHeight)
 	if err != nil {
 		return err
 	}
 	if _, current, hasLease := p.listSwarmViewManagers(0); !hasLease || current.Epoch != mark.Epoch {
-		err = errNoLeaseForSwarmView
-	} else {
-		err = p.consumer.ApplySwarmView(p.taskID, update.View, readAt)
-	}
-	if err != nil {
 		p.mirror.Reset()
-		return err
+		return errNoLeaseForSwarmView
 	}
 	p.position = guard.Position{Epoch: mark.Epoch, Height: update.Height}
-	return nil
+	if update.View != nil {
+		p.view, p.hasView = update.View, nil
+	}
+	return p.applyView(taskIDs, readAt)
+}
+
+func (p *swarmViewPoller) applyView(taskIDs []uint64, readAt time.Time) (firstErr error) {
+	hasView := map[uint64]bool{}
+	for _, taskID := range taskIDs {
+		err := p.consumer.ApplySwarmView(taskID, lo.Ternary(p.hasView[taskID], nil, p.view), readAt)
+		hasView[taskID], firstErr = err == nil, cmp.Or(firstErr, err)
+	}
+	p.hasView = hasView
+	return firstErr
 }
 
 var errNoLeaseForSwarmView = errors.New("the worker has no lease")

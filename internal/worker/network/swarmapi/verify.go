@@ -30,8 +30,9 @@ const confirmationCount = certificate.ManagerCount - certificate.Quorum + 1
 
 type hash = [sha256.Size]byte
 
-// Mirror holds the verified view of one task. It is not safe for concurrent use.
+// Mirror holds one verified view. The zero value is ready, and is not safe for concurrent use.
 type Mirror struct {
+	// taskID is the argument of the current Refresh.
 	taskID uint64
 	// digest and manifest belong together, and parts holds those of the manifest's parts that have arrived.
 	digest   hash
@@ -48,12 +49,10 @@ type Update struct {
 	View []byte
 }
 
-// NewMirror returns a mirror without a view.
-func NewMirror(taskID uint64) *Mirror { return &Mirror{taskID: taskID} }
-
-// Refresh reads the view at a height of at least minHeight, which managers[0] chooses. All managers must be distinct members of the
+// Refresh reads the view of the task with taskID at a height of at least minHeight, which managers[0] chooses. All managers must be distinct members of the
 // current manager set. A faulty one can make a call fail or choose the lowest height that the others still hold, and nothing else.
-func (m *Mirror) Refresh(ctx context.Context, managers []Manager, minHeight uint64) (Update, error) {
+func (m *Mirror) Refresh(ctx context.Context, managers []Manager, taskID, minHeight uint64) (Update, error) {
+	m.taskID = taskID
 	if len(managers) < confirmationCount {
 		return Update{}, fmt.Errorf("%d managers are connected, expected at least %d", len(managers), confirmationCount)
 	}
