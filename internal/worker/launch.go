@@ -31,6 +31,8 @@ type launcher struct {
 	ctx context.Context
 	// startingCount is the number of tasks that have entered phaseStarting within slowStartTimeout, and are still in it.
 	startingCount int
+	// lostTasks holds the held tasks that were reported as prepared, have lost that, and are not prepared again.
+	lostTasks map[driver.Identity]bool
 }
 
 // startAssignedTasks prepares each new task whose spec and secrets have arrived, and starts each prepared task. A task
@@ -38,6 +40,7 @@ type launcher struct {
 // update. It reports whether assignment stayed authorized.
 func (a *Agent) startAssignedTasks(assignment *workerpb.Assignment, occupiedSlots map[slotKey]bool) bool {
 	a.lacksSpec = false
+	a.forgetLostTasks(assignment)
 	usedFetches, occupiedSources := map[*secretFetch]bool{}, a.listOccupiedSources()
 	isOccupiedSource := func(source string) bool { return slices.Contains(occupiedSources, source) }
 	hasReleasedTask, occupiedGPUMask, occupiedAddresses := a.hasReleasedTask(), a.getOccupiedGPUMask(), a.getOccupiedAddresses()
@@ -50,7 +53,7 @@ func (a *Agent) startAssignedTasks(assignment *workerpb.Assignment, occupiedSlot
 			isAuthorized = a.admitTask(assignment, assigned, awaitsExit || occupiedSlots[slotKey{assigned.Service, assigned.Slot}], usedFetches)
 		case known.phase != phasePrepared || known.isOmitted || known.request == nil:
 		case assigned.Held:
-			a.recordStatus(driver.Status{TaskID: known.ID, Prepared: true})
+			a.holdTask(known)
 		case !a.mayMountVolumes(assignment, assigned, known.request.Spec):
 		case !awaitsExit && !occupiedSlots[known.getSlot()] && !slices.ContainsFunc(known.WritableSources, isOccupiedSource):
 			isAuthorized = a.startTask(assignment, known)

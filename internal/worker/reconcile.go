@@ -34,6 +34,8 @@ type task struct {
 	isOmitted, isStopping bool
 	// isStoppedAsUnready is set by stopUnreadyRuns.
 	isStoppedAsUnready bool
+	// isWatched is set by holdTask.
+	isWatched bool
 	// matchedPass is the last pass whose assignment had the task's ID, and hasAssignedIdentity says that it had all of
 	// its identity.
 	matchedPass         uint64
@@ -75,10 +77,17 @@ func getIdentity(assigned *workerpb.AssignedTask) driver.Identity {
 
 // isAssigned compares the whole identity, because a cluster restored from a backup may reuse a task ID.
 func isAssigned(assignment *workerpb.Assignment, identity driver.Identity) bool {
+	return findAssignedTask(assignment, identity) != nil
+}
+
+func findAssignedTask(assignment *workerpb.Assignment, identity driver.Identity) *workerpb.AssignedTask {
 	index, found := slices.BinarySearchFunc(assignment.Tasks, identity.ID, func(assigned *workerpb.AssignedTask, id uint64) int {
 		return cmp.Compare(assigned.Id, id)
 	})
-	return found && getIdentity(assignment.Tasks[index]) == identity
+	if !found || getIdentity(assignment.Tasks[index]) != identity {
+		return nil
+	}
+	return assignment.Tasks[index]
 }
 
 // matchAssignedTasks sets matchedPass and hasAssignedIdentity of each task whose ID is in assignment.

@@ -28,6 +28,8 @@ func (a *Agent) applyMoves(assignment *workerpb.Assignment) bool {
 func (a *Agent) listMoveUpdates() (updates []*statepb.VolumeUpdate) {
 	for _, update := range a.mover.ListUpdates() {
 		update.Failure, update.Problem = formatLine(update.Failure, statepb.MaxStatusUpdateMessageBytes), formatLine(update.Problem, statepb.MaxStatusUpdateMessageBytes)
+		// An assignment does not say to which move a standby task belongs.
+		update.IsComplete = update.IsComplete && len(a.launcher.lostTasks) == 0
 		updates = append(updates, &statepb.VolumeUpdate{Move: update})
 	}
 	return updates

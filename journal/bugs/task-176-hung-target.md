@@ -11,3 +11,6 @@
 **Cost.** A target that needs over 60 s for one sync cannot finish a move.
 
 **Tests.** `TestSourceCancelsAMoveWhoseTargetStallsAfterTheStop` and `TestEachPhaseAfterTheStopHasADeadline`.
+
+**Second fix.** An independent tester (a model) read that a move of level 5 has no start time, so that after the raise its last pass had the cluster's age as its deadline. Its ID now gives that time.
+The test is `TestLastPassOfAMoveOfLevel5HasADeadlineAfterTheRaise`.

@@ -9,3 +9,6 @@
 **Fix.** At feature level 6 both are rejected, and so is a rollback that removes the last mount.
 
 **Tests.** `TestMoveRejectsTheRemovalOfACopyOrOfTheLastMount`.
+
+**The guard also rejected too much.** An independent tester of the operator's tools (a model) could neither restore nor deploy a stack that had been removed during a move, so it stayed down until the move ended.
+From level 6, a restored service, and a new one whose moving volume has no service, join the move like a scale-up. The test is `TestServiceThatIsCreatedAgainDuringAMoveFollowsItsData`.

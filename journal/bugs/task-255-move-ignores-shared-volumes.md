@@ -1,4 +1,4 @@
-# TASK-255: a move committed to a worker that lacked the replica's shared volume
+# TASK-255: a move committed to a worker that lacked the replica's shared volume (partly fixed)
 
 **Found by** an independent tester of the operator's tools (a model), on real processes.
 
@@ -12,3 +12,7 @@ Those mounts have `nocopy`. Otherwise the engine would mount the volume to fill 
 **Cost.** A cancelled move leaves the definition of the shared volume in the target's engine.
 
 **Tests.** `TestMoveStopsNoTaskWhoseSharedVolumeItsTargetLacks` and `TestStandbyTaskNeitherCreatesNorFillsAUsedSharedVolume`.
+
+**What remains.** A failure that only a start shows still leaves the replica down on the target, as with an export that refuses that worker. The command fails, both copies remain, and `volume move --to` returns it to an active source.
+A trial mount is not safe beside the writer, and would cover one cause of many. A complete fix undoes the commit if no task has run on the new copies, which needs a further phase and was not built.
+`TestReplicaThatCannotStartOnTheTargetReturnsToItsSource` is expected to fail.

@@ -14,6 +14,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/moby/moby/api/types/container"
 	"github.com/moby/moby/client"
 	"github.com/samber/lo"
 	"github.com/stretchr/testify/assert"
@@ -238,6 +239,32 @@ func TestMoveIsCancelledByAFullDiskOrAnOperatorAndFollowsADrain(t *testing.T) {
 	require.NoError(t, unix.Stat(path, &status))
 	require.Equal(t, []uint32{7, 8, unix.S_IFREG | 0o6751}, []uint32{status.Uid, status.Gid, status.Mode})
 	require.Equal(t, len(capability), lo.Must(unix.Getxattr(path, "security.capability", nil)))
+	d.verifyRows()
+}
+
+func TestMoveStopsNoTaskAfterAPruneOfItsTargetWithoutARegistry(t *testing.T) {
+	dockertest.RequireIsolation(t)
+	t.Parallel()
+	n, _ := startNetwork(t, testcluster.Options{})
+	d := startDatabase(t, n, executablePath, formatMovingStack("2s"))
+	source := d.waitForWrites("the deploy")
+	target, serverID := lo.Without(d.machines, source)[0], source.listContainers(d.service)[0].ID
+	listStandbyContainers := func() []container.Summary {
+		return lo.Must(target.engine.ContainerList(t.Context(), client.ContainerListOptions{All: true, Filters: client.Filters{}.Add("label", "quorate.service="+d.service)})).Items
+	}
+	d.expectSuccess("volume move ledger_data/1 --detach --bandwidth 64K", "")
+	d.waitUntil("the standby container", func() bool { return len(listStandbyContainers()) == 1 })
+	firstID := listStandbyContainers()[0].ID
+	lo.Must(target.engine.ContainerRemove(t.Context(), firstID, client.ContainerRemoveOptions{}))
+	d.waitUntil("another standby container", func() bool { return len(listStandbyContainers()) == 1 })
+
+	d.registry.Close()
+	standby := listStandbyContainers()[0]
+	// The agent must not create the next container before the image is gone.
+	lo.Must(target.engine.ImageRemove(t.Context(), standby.ImageID, client.ImageRemoveOptions{Force: true}))
+	lo.Must(target.engine.ContainerRemove(t.Context(), standby.ID, client.ContainerRemoveOptions{}))
+	d.waitForOutput("volume ps", "cannot run service "+d.service)
+	require.Equal(t, serverID, source.listContainers(d.service)[0].ID, "the server has kept running")
 	d.verifyRows()
 }
 

@@ -2,6 +2,7 @@ package orchestrator
 
 import (
 	"slices"
+	"strings"
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/internal/state/spec"
@@ -166,7 +167,9 @@ func (o objectRules) applyStandbyUpdate(t *store.Task, statusUpdate *statepb.Tas
 	switch {
 	case statusUpdate.GetExited():
 		if move != nil {
-			o.cancelMove(move, "worker "+w.Spec.GetName()+" cannot run service "+t.Template.ServiceName+": "+spec.NormalizeVolumeMessage(statusUpdate.GetMessage()))
+			// The message of a task may have several lines.
+			message := spec.NormalizeVolumeMessage(strings.ReplaceAll(statusUpdate.GetMessage(), "\n", " "))
+			o.cancelMove(move, "worker "+w.Spec.GetName()+" cannot run service "+t.Template.ServiceName+": "+message)
 		}
 		o.tasks.deleteStoppedTask(t.ID, jobNotStarted)
 	case statusUpdate.GetPrepared() && move != nil && t.Standby != store.StandbyPrepared:

@@ -96,3 +96,10 @@ func TestMoveReservesItsTargetForAScheduledJob(t *testing.T) {
 	s.runFor(2)
 	require.Equal(t, "worker-1", s.getSlotWorker("backup"))
 }
+
+func TestMoveReportsAFailedPreparationWithSeveralLines(t *testing.T) {
+	s := newMoveSimulation(t)
+	s.beginMove()
+	s.applyStatusUpdates(&statepb.TaskStatusUpdate{TaskId: s.getMove().StandbyTaskIds[0], Exited: true, ExitCode: -1, Message: "cannot pull\nmanifest unknown"})
+	require.Equal(t, "worker worker-1 cannot run service db: cannot pull manifest unknown", s.getDataInstance().MoveFailure)
+}

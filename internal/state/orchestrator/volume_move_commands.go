@@ -139,13 +139,25 @@ func (a *volumeAdmission) checkMoves(s changedService) error {
 			if err := a.charge(1 + len(v.Users)); err != nil {
 				return err
 			}
-			if slices.ContainsFunc(v.Users, func(user *statepb.VolumeUser) bool { return user.ServiceId == s.ID }) {
+			if slices.ContainsFunc(v.Users, func(user *statepb.VolumeUser) bool { return user.ServiceId == s.ID }) && !a.returnsToVolume(s, v) {
 				return rejectService(s.Service, "its mounts and constraints cannot change while volume %s is moving; wait for that, or end it with 'quorate volume move --cancel'",
 					a.nameVolume(v.GetName()))
 			}
 		}
 	}
 	return nil
+}
+
+// returnsToVolume reports whether s is restored, or is new and v has had no service. From feature level 6, it then joins a move of v
+// as it would by a scale-up from 0 replicas.
+func (a *volumeAdmission) returnsToVolume(s changedService, v *store.VolumeObject) bool {
+	if s.previous != nil || a.store.IsBelowLevel6() {
+		return false
+	}
+	for range a.before.ListUses(a.before.Catalog.GetVolume(v.Id), &a.cost) {
+		return s.isRestore
+	}
+	return true
 }
 
 // checkMovingService rejects two changes of s, which may be nil, to next that checkMoves does not: the removal of the last mount during a move, and

@@ -59,7 +59,12 @@ func (o currentMoveRules) prepareMove(move *statepb.MoveRecord, g *store.VolumeG
 
 func (o currentMoveRules) recordProgress(move *statepb.MoveRecord) {
 	if move.Progress.IsConverged && move.ConvergenceMs == 0 {
-		move.ConvergenceMs, move.CheckClockMs = max(o.store.ClockMs-move.StartClockMs, 1), 0
+		elapsedMs := o.store.ClockMs - move.StartClockMs
+		if move.StartClockMs == 0 {
+			// Feature level 5 has begun the move.
+			elapsedMs = min(elapsedMs, o.store.TimeMs-store.GetCopyIDTimeMs(move.Order.Id))
+		}
+		move.ConvergenceMs, move.CheckClockMs = max(elapsedMs, 1), 0
 	}
 }
 

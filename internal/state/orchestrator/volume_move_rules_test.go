@@ -431,3 +431,32 @@ func TestMoveOfLevel5FinishesOrRestartsAfterTheRaise(t *testing.T) {
 		}
 	}
 }
+
+func TestLastPassOfAMoveOfLevel5HasADeadlineAfterTheRaise(t *testing.T) {
+	s := newMoveSimulation(level5Reporter{t})
+	s.runFor(1000)
+	s.beginMove()
+	s.runFor(10)
+	s.runBlock(func(o *Orchestrator) { o.RaiseFeatureLevel(6) })
+	s.reportMove(0, &statepb.MoveUpdate{IsConverged: true})
+	s.runUntil(1000, func() bool { return s.getMove().Order.Phase == api.MovePhase_MOVE_PHASE_FINISHING })
+	s.runFor(125)
+	require.NotNil(t, s.getMove())
+	s.runFor(15)
+	require.Contains(t, s.getDataInstance().MoveFailure, "were not stored in time")
+}
+
+func TestServiceThatIsCreatedAgainDuringAMoveFollowsItsData(t *testing.T) {
+	for phase := range api.MovePhase_MOVE_PHASE_FINISHING + 1 {
+		s := newMoveSimulation(t)
+		s.beginMove()
+		s.advanceMove(phase)
+		s.removeNamedService("db")
+		require.NoError(t, s.tryDeploy(makeMountingSpec("db", 1, namedText, `source: "logs"`)), phase)
+		if s.runFor(2); phase == api.MovePhase_MOVE_PHASE_COPYING {
+			require.Equal(t, "worker-0", s.getSlotWorker("db"))
+		}
+		s.runMoves(20, nil)
+		require.Equal(t, "worker-1", s.getSlotWorker("db"), phase)
+	}
+}

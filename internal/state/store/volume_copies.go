@@ -68,9 +68,12 @@ const (
 	maxMarkerDelayMs = 60_000
 )
 
+// GetCopyIDTimeMs returns the cluster time at which AllocateCopyID has returned id.
+func GetCopyIDTimeMs(id uint64) int64 { return int64(id >> copySequenceBits) }
+
 // MayMoveUseCopyID reports whether a move has reserved id, or can do so within maxMarkerDelayMs.
 func (st *Store) MayMoveUseCopyID(id uint64) bool {
-	timeMs := int64(id >> copySequenceBits)
+	timeMs := GetCopyIDTimeMs(id)
 	return st.IsCopyIDReserved(id) || id > st.Catalog.copySequence && timeMs >= st.TimeMs && timeMs <= st.TimeMs+maxMarkerDelayMs
 }
 

@@ -61,6 +61,9 @@ type Traits struct {
 	Volumes VolumeEngine
 	// GetImageID, unless nil, returns the engine's ID of the image of a task that has not been removed, or "".
 	GetImageID func(taskID uint64) string
+	// WaitUntilLost, unless nil, returns true when the result of a task's Prepare has been deleted outside the driver, or false
+	// when cancelled is closed.
+	WaitUntilLost func(taskID uint64, cancelled <-chan struct{}) bool
 }
 
 // GetProblem returns the current value of Problem.

@@ -237,7 +237,7 @@ func (d *Driver) runInBackground(work func()) {
 func (d *Driver) GetTraits() driver.Traits {
 	traits := driver.Traits{Runtime: api.Runtime_RUNTIME_CONTAINER, LacksEngine: &d.startHold.LacksEngine, Problem: &d.problem}
 	traits.Volumes = volumeEngine{d}
-	traits.GetImageID = d.getImageID
+	traits.GetImageID, traits.WaitUntilLost = d.getImageID, d.waitUntilLost
 	if d.router != nil {
 		traits.Tunnel, traits.GetAppliedTunnel = d.router.GetTunnel(), d.router.GetAppliedTunnel
 		traits.WaitUntilUnused = d.router.WaitUntilUnused
