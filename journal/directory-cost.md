@@ -47,6 +47,9 @@ The local runs shared a machine of 32 cores with a load average of 100 to 200. T
 With the first two, one run of 100,000 real agents on separate machines had an effect p99 of 475 ms, a setup of 43 s, an endpoint p99 of 2.5 s and 3.7% late endpoints. That build also had other changes. Its median endpoint took 859 ms,
 where a silent manager explains 330. Slow rounds are a part of the rest, and we have not shown that they are all of it.
 
+**A response is no longer newer than its poll.** It may come from a copy that arrived up to 100 ms earlier. A second reader (a model) judged that a cost of speed, which replaces no fix: the lease rests on heartbeats and reads, and a worker
+accepts no height below one that it has verified. The concentrator's tests of polls passed without that bound, and without the bound on the height. `TestPollWaitsForARoundUnlessTheCopyIsRecentAndHasItsHeight` fails without either.
+
 ## A collapse
 
 The next run had slower machines, whose concentrators were 37% idle with heartbeats alone. From the first second of the setup they were 0 to 4% idle, and the network dropped packets. Workers lost their connections and leases, and the run did not converge.

@@ -1,8 +1,35 @@
 # The tests that were removed or changed since release 0.4.0
 
+## Since release 0.5.0
+
+A second reader (a model) compared the test names of `1a39c0b6` with the current ones, and read the changes of its other tests. Four names are gone. The first column omits the prefix `Test`, and * marks a test that was seen
+to fail with the code broken on purpose. The other verdicts rest on reading.
+
+| Removed test | Commit | Verdict | Successor |
+| --- | --- | --- | --- |
+| ClosedConnectionsKeepOnlyTheRouteOfASender | `8fc996bb` | As strict. Its other half asserted [NET-96](bugs/net-96-route-in-use-is-dropped.md). | `TestRouteOfASenderOutlastsItsLastEndpoint`* fails if closed connections or an introduction keep no route, or if an unused one stays. |
+| GCPercentFollowsTheLiveHeap | `90032219` | As strict, since `73631e86`. The first successor allowed a tolerance. | `TestGCPercentOfASteadyHeap` has exact values for the new curve. |
+| MoveSaysThatItsSourceCannotWriteAMarker | `cf470edc` | As strict | `TestLevel5MoveSaysThatItsSourceCannotWriteAMarker`* has the same body. Level 6 cancels the move: `TestMoveIsCancelledIfItsSourceCannotWriteAMarker`.* |
+| OnlyWorkersOfAnOverloadedServerBackOffBeyondASecond | `02b94a46` | Weaker. Two bounds rose from 1 to 10 s. That is the stated cost of [HALT-80](bugs/halt-80-dial-storm.md) for a new worker, but the successor also passed if a worker with tasks backed off. | `TestOnlyWorkersOfAnOverloadedServerBackOffBeyondTenSeconds`. New, with the old bounds: `TestWorkerWithTasksRedialsAnUnreachableServerWithinASecond`.* |
+| GuardStopsTheProcessBeforeItsInputEnds<br>GuardOfThePackagedAgentStopsAProcessOfAnotherUser | `a2c7fb15` | Code deleted. No release has them. | `TestKillOfTheAgentAndTheRelayLeavesTheInputOpen`* was an expected failure in the release. It does not run as the packaged user, but the new mechanism needs no capability. |
+
+| Changed test | Commit | Verdict |
+| --- | --- | --- |
+| The takeover's `enrol_a_node`* | `f16cc850` | Stricter. It still fails without the check of the command's signature, and also needs the refusal for missing timestamps. |
+| OnlyRepeatedlyLateHeartbeatsExtendAWorkersTimeout | `159e7737` | Stricter. The gap of 20 s now expects the shorter timeout, and new cases test both sides of the 10 minutes. |
+| WorkerReachesAThirdManagerThroughAnotherUntilItsPathReturns | `159e7737` | Stricter. It only gained assertions. `TestForwarderThatDelaysHeartbeatsExtendsNoTimeout`* covers the manager's side. |
+| The synthetic workers' idle timeout, from 6 to 10 s | `02b94a46` | Correct. It mirrors the concentrator's, which changed in that commit, and is no limit of a check. |
+| NetworksOfOneTenantDoNotDisplaceTheSubscriptionsOfAnother* | `c0257a00` | Stricter. It fails with the old limit, and with an unfair order. Nothing bounds the subscriptions now, which is [the fix](bugs/net-120-networks-above-the-limit.md). |
+| StopIsHeldUntilAnIdleSenderHasLearnedOfIt | `123aa04e` | Its assertions are the same. But it now calls the deletion and the next update itself, and passed without the signal that links them. New: `TestFlowCleanerSignalsTheEndOfADeletion`.* |
+| The orchestrator's invariants | `cf470edc` | Weaker by design. At level 6, a task may start on the draining source of its move, and against its constraints if that move is cancelled or has guaranteed its reservation. |
+| RestoreNeedsCurrentRightsQuotasAndGrants | `e26ff499` | Level 6 lets a key restore its member of a stack. `TestKeyOfOneMemberCannotRestoreToItsStackAtLevel5` keeps the refusal. |
+| DockerSettingsTakeEffect | `1d8feb98` | Its case of a DNS server moved to the host's network. `docker_bridge_test.go` has one on the bridge. |
+
+## Between releases 0.4.0 and 0.5.0
+
 An independent reviewer (a model) compared each test of `b72cdbf0` whose name is gone with its successor, and read the changes of fault tests that had had no second reader.
 
-## Removed tests
+### Removed tests
 
 Of 60 tests, 4 were renamed, 16 replaced by one as strict, 19 tested deleted code, 4 reproduced what is now a stated limit, and 17 had lost some coverage.
 The usual cause of a loss was a fix that needs feature level 5: its test moved to that level, although the earlier levels keep the behavior. Once, the earlier fix was deleted too.
@@ -15,7 +42,7 @@ The first column omits the prefix `Test`. † marks a test that was expected to 
 | PostgresOnALocalVolumeLosesNoAcknowledgedRow | `069fa2cd` | Renamed | `TestPostgresOnALocalVolumeLosesNoAcknowledgedRowAtLevel4` |
 | ReportWaitsForTheNextBlockOfCommandsFromLevel3 | `7b867c0c` | Renamed | `TestReportWaitsForTheNextBlockOfCommands`. The exception at level 2 was deleted. |
 | TaskLookupAgreesWithAScan | `abcba5b3` | Lost in part | `TestTaskListAgreesWithASliceAndLeavesItsParentIntact` looked up no ID that never existed, and now does. |
-| GCPercentFallsAsTheHeapGrows | `7b2819f1` | Replaced | `TestGCPercentFollowsTheLiveHeap`, for the new curve |
+| GCPercentFallsAsTheHeapGrows | `7b2819f1` | Replaced | Now `TestGCPercentOfASteadyHeap`, for the new curve |
 | OneTermWithinTheOrdinaryLimitsEndsTheBackoff<br>BackoffEndsAfterAFewTermsHoweverManyHaveFailed | `cdfea130` | Lost | No test bounded the timeouts after failed terms. New: `TestRaisedTimeoutsFallInEachTermAndEndAfterAMinute`. |
 | RaisedLimitsShelterNoSlowLeaderUnlessAnotherWasSlowToo | `cdfea130` | Lost in part | `TestStallsOfOthersShelterNoLeaderThatIsAlwaysLate` has late probes, but no failed terms. New: `TestRaisedTimeoutsShelterNoSlowLeader`, with 0.5 s instead of 2 s. |
 | SecondedFalseAlarmsGiveTheFaultyManagerNoLongerTimeout | `cdfea130` | Lost in part | `TestSecondedFalseAlarmsGiveTheFaultyManagerOnlyWhatHonestLeadersNeeded` has another scenario. New, with the old one: `TestSecondedComplaintsWithoutADelayGiveTheFaultyManagerNoLongerTimeout`. |
@@ -53,7 +80,7 @@ The first column omits the prefix `Test`. † marks a test that was expected to 
 | JobThatIgnoresAnExternalStopCompletes<br>ProcessInSigwaitAwaitsTheStopSignal<br>DispositionAtTheStopSignalDecides<br>JobThatRemovesItsHandlerBeforeAnAgentRestartHasNotCompleted† | `7c83491a` | Code deleted | The reading of signal handlers. Every stop signal now counts as an interruption. |
 | WatcherTakesNoExitDuringAShutdownForACompletion<br>NextDriverEndsTheWatcher | `7c83491a` | Code deleted | The exit watcher |
 
-## Changed fault tests
+### Changed fault tests
 
 | Change | Verdict | Action |
 | --- | --- | --- |
@@ -71,7 +98,7 @@ The first column omits the prefix `Test`. † marks a test that was expected to 
 from 1.6 to 0.8 s, and the sixth to the ordinary 89 ms. The release needed one term. A faulty manager that has seconded those complaints may then stall for 3.1 s, where the release's test allowed twice the ordinary time.
 Complaints without a real delay give it nothing.
 
-## Unused test data
+### Unused test data
 
 Five files with failing inputs of a property test had been committed with it. They are deleted, and Git ignores such files. Only one script remains in `internal/e2e/knownissues`, so the helpers of the others are
 deleted too. That script had [stopped working](bugs/test-42-reproduction-refused-by-the-client.md).

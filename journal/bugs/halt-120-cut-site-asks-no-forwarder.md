@@ -21,3 +21,6 @@ It now carries 4,096 and opens 200 a second. While it refuses workers for that r
 **What remains.** Beyond 2,047 workers, a site's workers get no connections, and are evicted if the cut lasts over a minute. `TestForwarderAdmitsTheWorkersOfAVeryLargeSite` is expected to fail. More connections would exceed
 the forwarder's rate of bytes, and soon the 10,000 that the target accepts. Postponing the evictions for good was rejected: only one manager hears those workers, so the missing lease has no second witness, and they would keep
 getting tasks that they cannot start. A fix needs forwarding between concentrators, or a rule that excludes such workers from placement.
+
+**Verdict of a second reader (a model) on the minute without a lease: a necessary cost.** At a bounded rate, a large site cannot get its connections within 10 s, and the 10 s remain without a refusal. The longer time does not
+hide the remainder, which is listed as open.

@@ -19,3 +19,6 @@ up to 6 s, or 10 s without concentrators. If a manager returns from a long outag
 
 **What remains.** An agent with tasks keeps its short backoffs, because a longer one could get it evicted ([HALT-122](halt-122-restarted-agent-backs-off.md)). If a whole fleet of those restarts without stored
 addresses, which happens only at the upgrade from 0.5.0, the model's link is still full after 5 minutes. `TestFleetWithTasksConnectsWithoutHints` is expected to fail. Joins also go to the managers themselves, and 100,000 at once were not tried.
+
+**Verdict of a second reader (a model) on the interval of successions: a cost of the fix.** Every 10 s, 100,000 workers would bring each manager 10,000 handshakes a second, on the link that the fix relieves. The signatures that a succession needs are
+unchanged, and so is the interval without concentrators. With the recommended eight it is 90 s, and with the limit of 16 it is 170 s, which come out of a restore's grace period of 5 minutes.

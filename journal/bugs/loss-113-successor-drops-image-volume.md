@@ -1,4 +1,4 @@
-# LOSS-113: an image without its `VOLUME` path was accepted after a rename or a removal (inherent)
+# LOSS-113: an image without its `VOLUME` path was accepted after a rename or a removal (partly fixed)
 
 **Found by** an independent tester of volumes (a model).
 
@@ -31,4 +31,10 @@ has the same `VOLUME` path as a removed one without a stack. Later deploys of a 
 3. With one attribute, the command is that of any new service of the stack, any other `web`, any other use of the image with other mounts, or any other program with `/data`. The case "later, unrelated name" requires the first to be accepted.
    For the other three the threshold is a choice, not a proof: a rejection is possible, and would let one unused volume block unrelated services of all stacks.
 
-An operator who changes the name and the image together keeps the data by doing so in the command that removes the service, which is always checked, or by stating the volume.
+An operator who changes the name and the image together keeps the data by stating the volume.
+
+**Verdict of a second reader (a model): not inherent.** The proof holds with no attribute in common, and for the stack alone. The other three cases with one attribute are a choice, as it says.
+
+**What is open.** The removing command is not always checked. `stack deploy --prune` renamed `db` to `postgres`, with a new tag that lacks the path, and added an unrelated service with a named volume at that path.
+It exited with 0, and the successor found 0 of 102 records. Without the unrelated service it was refused. Any new service's mount satisfies `checkRemovedServices`, and the rule of two attributes knows the repository only of
+earlier removals. `TestRenameBesideAnotherNewMountCannotSilentlyDropAGeneratedVolume` is expected to fail.

@@ -1,4 +1,4 @@
-# LOSS-131: a service that changed its stack, or exchanged its name, got other generated volumes (inherent)
+# LOSS-131: a service that changed its stack, or exchanged its name, got other generated volumes (partly fixed)
 
 **Found by** the authors of feature level 5 (models), who stated it as a limit in the manual.
 
@@ -42,3 +42,7 @@ An exchange in several commands that each update one running service is a sequen
 
 **The complete design, not built.** Refusing to generate a second volume for one path in a stack would force an identity into the file, which then moves with its service. It rejects the first deploy of every Swarm file with two
 services of one image, such as two of Redis, and does nothing for the pairs that exist.
+
+**Verdict of a second reader (a model): a design choice, and not inherent.** Steps 1 and 2 hold: no rule can tell the remaining exchanges from updates. But a rule that rejects every deploy of such a pair is usable, because
+stating `volume` once ends the rejection, for the existing pairs too. Its cost is that those Swarm files need an edit, which is a reason and no proof.
+`TestExchangeThatRewritesEveryDifferenceCannotSilentlyExchangeGeneratedVolumes` is expected to fail, and would pass with that design.

@@ -29,3 +29,6 @@ With a tenth of a core, which is the share on the real machine, the old programs
 and the new programs then lost tasks too: an agent that sends nothing for 10 s, without earlier late heartbeats, cannot be told from a dead one.
 
 **Cost.** A worker that dies while it is overloaded is marked down after 30 s instead of 10 s. One that stays too slow for a lease keeps its tasks for 10 minutes, and their updates wait. A manager counts a silent worker as connected for 4 s longer.
+
+**Verdict of a second reader (a model) on the longer timeouts: a necessary cost.** The manual no longer promises that every silent worker is down after 10 s. A starved worker and a dead one send the same nothing, so the first keeps its
+tasks only if the second is marked down later. The extension needs two late heartbeats, and all other workers keep the 10 s. The values of 30 s and 10 minutes are choices. The second also covers a late worker that really reaches only two managers.
