@@ -42,7 +42,7 @@ func (currentRules) isBounded(signer signer) bool {
 }
 
 // isScaleWithinBounds spares most scale commands the fork, which would nearly double their cost. It is true only if the
-// checks on the fork would pass. scale may be nil.
+// checks on the fork would pass, and no new task would have to wait. scale may be nil.
 func (s *State) isScaleWithinBounds(operator *api.Operator, scale *api.ScaleService) bool {
 	if scale == nil || checkReplicaRange(operator, scale) != nil {
 		return false
@@ -52,7 +52,7 @@ func (s *State) isScaleWithinBounds(operator *api.Operator, scale *api.ScaleServ
 		return true
 	}
 	fitsQuota := func(prefix string, quota usage) bool {
-		stopping, excess := s.getStore().GetStoppingUsage(prefix), s.getStore().GetExcessUsage(prefix)
+		stopping, excess := s.getStore().GetAllStoppingUsage(prefix), s.getStore().GetExcessUsage(prefix)
 		for resource, amount := range s.getStore().GetUsage(prefix) {
 			if quota[resource] != 0 && amount+stopping[resource]+excess[resource]+growth[resource] > max(quota[resource], 0) {
 				return false

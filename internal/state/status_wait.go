@@ -8,13 +8,20 @@ func (s *State) GetStatusWaitHeight() uint64 { return s.getStore().Recovery.Stat
 // beginStatusWaitAfterOutage begins a status wait if the block on parent ends an outage of the managers, and corrects
 // the times of the last removals. One manager can stop neither cluster time nor the reports of a quorum, so it can cause neither.
 func (s *State) beginStatusWaitAfterOutage(parent *State) {
-	isJump := func(previousMs, nextMs int64) bool {
-		return previousMs > 0 && nextMs-previousMs >= orchestrator.MinManagerOutageMs
+	measureJumpMs := func(previousMs, nextMs int64) int64 {
+		if previousMs <= 0 {
+			return 0
+		}
+		return nextMs - previousMs
 	}
-	if isJump(parent.header.TimeMs, s.header.TimeMs) || isJump(parent.witnesses.getQuorumReportTime(), s.witnesses.getQuorumReportTime()) {
+	clockJumpMs := measureJumpMs(parent.header.TimeMs, s.header.TimeMs)
+	switch jumpMs := max(clockJumpMs, measureJumpMs(parent.witnesses.getQuorumReportTime(), s.witnesses.getQuorumReportTime())); {
+	case jumpMs >= orchestrator.MinManagerOutageMs:
 		s.orchestrator.BeginStatusWait()
+	case jumpMs >= orchestrator.MinShortOutageMs:
+		s.orchestrator.BeginScheduleWait()
 	}
-	if isJump(parent.header.TimeMs, s.header.TimeMs) && !s.IsBelowLevel6() {
+	if clockJumpMs >= orchestrator.MinManagerOutageMs && !s.IsBelowLevel6() {
 		s.tombstones.postponeRecentRemovals(parent.header.TimeMs, s.header.TimeMs)
 	}
 }

@@ -207,3 +207,31 @@ func TestStatusWaitRestartsNoUpdateDelay(t *testing.T) {
 	startNewestTask()
 	require.EqualValues(t, 2, c.getService("web").UpdatedTasks)
 }
+
+func TestRunThatCompletesDuringAShortOutageSucceeds(t *testing.T) {
+	for _, overlap := range []api.OverlapPolicy{api.OverlapPolicy_OVERLAP_POLICY_FORBID, api.OverlapPolicy_OVERLAP_POLICY_REPLACE} {
+		for _, outageMs := range []int64{1500, 2800, 4500} {
+			c, job := newCluster(t), buildScheduledJob("backup", 40_000)
+			job.GetDeployService().Spec.Schedule.Overlap = overlap
+			c.applyOperations(buildAddWorker("w0"), job)
+			c.advanceToNextInstant()
+			taskID := c.listTaskIDs(0)[0]
+			c.applyOperations(buildDeploy("web", 2))
+			c.reportStatusUpdate(&statepb.TaskStatusUpdate{TaskId: taskID, Started: true}, 0, 1, 2)
+			c.advanceTime(c.getService("backup").JobStatus.NextRunAtMs - c.clockMs - 2000)
+
+			interruptions["outage"](c, outageMs, buildScale("web", 1))
+			require.Len(t, c.listTaskIDs(0), 2, "the tasks after a scale-down, which must not wait")
+			c.reportIncompleteStatus(2000, 0, 1, 2, 3)
+			c.state = reloadState(t, c.state)
+			require.False(t, c.state.HasWork())
+			c.reportStatusUpdate(&statepb.TaskStatusUpdate{TaskId: taskID, Started: true, Exited: true, Completed: true}, 0, 1, 2)
+			c.advanceTime(500)
+
+			status := c.getService("backup").JobStatus
+			require.Len(t, status.Runs, 2)
+			require.Equal(t, api.JobRunState_JOB_RUN_STATE_SUCCEEDED, status.Runs[0].State)
+			require.Zero(t, status.SkippedCount)
+		}
+	}
+}

@@ -197,3 +197,18 @@ func TestRestartCountsAStoppingTaskBesideAnUnreadyReplica(t *testing.T) {
 	c.settleTasks()
 	c.expectResult("shop", codeApplied, "", buildRestartTask("shop-web", taskIDs[1]))
 }
+
+func TestScaleUpWaitsForAStoppingTaskBesideUnreadyReplicas(t *testing.T) {
+	for name, replicas := range map[string]uint32{"shop-web": 4, "shop-idle": 1} {
+		c := newCluster(t)
+		c.applyOperations(buildAddWorker("w0"), buildAddBounded("shop", roleDeployer, "shop", &api.OperatorBounds{CpuMillisQuota: 400}))
+		c.expectResult("shop", codeApplied, "", buildEditedDeploy("shop-web", 4, setCPUMillis(100)), buildEditedDeploy("shop-idle", 0, setCPUMillis(100)))
+		c.expectResult("shop", codeApplied, "", buildScale("shop-web", 3))
+		c.expectResult("shop", codeApplied, "", buildScale(name, replicas))
+		require.Equal(t, 4, c.state.getStore().Workers.Get(0).Tasks.Len(), "tasks that reserve resources")
+		c.settleTasks()
+		c.advanceTime(500)
+		c.settleTasks()
+		require.Equal(t, replicas, c.getService(name).RunningTasks)
+	}
+}

@@ -11,3 +11,7 @@ Found by an independent tester of orchestration (a model).
 **Test.** `TestRunThatCompletesDuringAnInterruptionSucceeds` and `TestStatusIsCompleteAfterALaterHeartbeatOfEachWorkerAndAllStatusUpdates`.
 
 **Cost.** A missed run starts about 2.5 s later, and at most 20 s.
+
+**Short outages.** An independent tester of the core (a model) showed the same effect after a freeze of 2.8 s, which is below the threshold of the status wait. A jump of more than 1 s now begins a wait that delays
+only the instants of schedules, if one is due within 4 s. It lasts at most 4 s. Lowering the threshold for all decisions would have delayed every scale-down after a change of the leader.
+`TestRunThatCompletesDuringAShortOutageSucceeds` shows it. An exit in the last second before an instant can still be unknown at that instant, as it can without an outage.

@@ -11,3 +11,6 @@ Found by an independent tester of restarts and paths (a model). The fix of [SEC-
 **Fix.** The first mount that states the whole definition clears it. The rejection first advises to deploy the service that has created the volume.
 
 **Test.** `TestVolumeFromAMarkerIsOrdinaryOnceAMountHasStatedIt`.
+
+**What remains by design.** If the source was renamed before the restore, the marker has the old one, and the first mount must state that. The managers cannot tell such a marker from the false one in
+`TestWorkerCannotChooseTheSourceOfAMount`. The rejection names the source, and the next deploy may rename it again.

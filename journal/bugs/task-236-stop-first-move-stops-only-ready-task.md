@@ -16,3 +16,6 @@ They also showed that the first fix must not disregard pending replicas: one had
 **Cost.** A drain waits for as long as all other replicas of such a service are in a crash loop, and the worker's message says so. A service with one replica moves as before.
 
 **Tests.** `TestStopFirstDrainKeepsTheOnlyReadyTaskUntilAnotherIsReady`, `TestStopFirstRebalancePassesOverTheOnlyReadyTask` and `TestStopFirstDrainOfAllReplicasKeepsOneReady`.
+
+**A later finding.** The histories found a stop-first update that fitted nowhere and still stopped the last ready task. It had first stopped an unready task, or superseded an update that awaited an exit.
+That slot counted as pending for another reason, because the earlier revision did not fit either while its own task was stopping. At level 6 the rollout waits for such a slot. Two seeds in `TestWorkloadsThatHaveShownBugs` show it.

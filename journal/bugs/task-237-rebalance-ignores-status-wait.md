@@ -10,3 +10,5 @@ did not ask either; those three were found by reading.
 **Fix.** `Store.FindStopObstacle` refuses each of these stops during a status wait or a pause, and a rebalance continues afterwards.
 
 **Test.** `TestStopFirstRebalanceWaitsForTheStatus`.
+
+**A later finding.** A drain also stopped a task at once that was unready only by its outdated status. It now moves as a ready one does during a status wait. A seed in `TestWorkloadsThatHaveShownBugs` shows it.

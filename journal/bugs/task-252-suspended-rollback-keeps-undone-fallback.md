@@ -8,7 +8,8 @@ In another history, a rollback after a suspended rotation of a secret applied, a
 **Cause.** A suspended rollout has the state of a finished one and the retained revisions of an unfinished one. The rule that makes a rollback's target the next fallback read the state, and the check for a rotation read the revisions.
 
 **Fix.** At level 6, a suspended rollback counts as leaving its fallback, and a rollback that would only keep the versions of a suspended rotation is rejected.
+So is a rollback to any other revision that differs only in secret versions, which a further history showed.
 
-**Tests.** `TestUpdateThatSupersedesASuspendedRollbackReturnsToItsTarget`, and two seeds in `TestWorkloadsThatHaveShownBugs`.
+**Tests.** `TestUpdateThatSupersedesASuspendedRollbackReturnsToItsTarget`, and three seeds in `TestWorkloadsThatHaveShownBugs`.
 
 **Cost.** As during any rollback, an update with canaries is rejected while tasks of the undone release remain.

@@ -297,7 +297,7 @@ func (c *rolloutController) canReplaceOnWorker(s *store.Service, number uint32, 
 // isExempt returns slot.exempt for a slot that joins the batch without a task. Pending replicas of the same service
 // may take the room that there is for it now, which is not the update's fault.
 func (c *rolloutController) isExempt(s *store.Service, number uint32, next *store.Slot, wasServing bool) bool {
-	if !wasServing || next.Exempt && next.PredecessorID == 0 {
+	if !wasServing && !c.isStoppedByRollout(s.GetSlot(number), next) || next.Exempt && next.PredecessorID == 0 {
 		return next.Exempt || c.findWorkerForUpdate(s, number) != nil || !c.isPendingBecauseOfUpdate(s, number)
 	}
 	// The slot may have lost its worker only because other tasks of the service are stopping there.
@@ -305,6 +305,13 @@ func (c *rolloutController) isExempt(s *store.Service, number uint32, next *stor
 	return next.Phase == store.PhaseAwaitingExit && w.IsSchedulable() && s.Config.Placement.Admits(w.Terms) &&
 		c.scheduler.FindShortage(w, s.Config.ParsedRevision, number) == scheduler.ShortageReplicaLimit &&
 		w.CountAssignedTasks(s.ID) < s.Config.Spec.GetPlacement().GetMaxReplicasPerWorker()
+}
+
+// isStoppedByRollout reports whether next, which replaces previous, awaits the exit of a task that this rollout or a superseded one
+// has taken from a worker that could keep it. That task still has the room that isPendingBecauseOfUpdate would look for.
+func (c *rolloutController) isStoppedByRollout(previous, next *store.Slot) bool {
+	return next.Phase == store.PhaseAwaitingExit && (previous.TaskID != 0 || previous.Rollout != 0 && !previous.Exempt) &&
+		c.store.GetWorkerOf(next.PredecessorID).IsSchedulable() && !c.store.IsBelowLevel6()
 }
 
 func (c *rolloutController) countBatchSlot(r *store.Rollout) {

@@ -39,7 +39,7 @@ func (o *Orchestrator) getScheduleTimeMs() int64 {
 
 func (o *Orchestrator) findDueJob() (serviceIndex uint32, found bool) {
 	serviceIndex, found = o.store.FindDueJob(o.getScheduleTimeMs())
-	return serviceIndex, found && !o.store.IsAwaitingStatus()
+	return serviceIndex, found && !o.store.AreSchedulesAwaitingStatus()
 }
 
 func (o *Orchestrator) queueDueJobs() {
@@ -68,7 +68,8 @@ func (o *Orchestrator) advanceJob(s *store.Service) {
 	} else if deadlineAtMs := s.Job.StartDeadlineAtMs; deadlineAtMs != 0 && deadlineAtMs < o.store.TimeMs {
 		o.failLateRun(s)
 	}
-	if dueAtMs := s.Job.Status.NextRunAtMs; dueAtMs != 0 && dueAtMs <= o.getScheduleTimeMs() && !o.store.IsRestoreTimeUnknown() {
+	if dueAtMs := s.Job.Status.NextRunAtMs; dueAtMs != 0 && dueAtMs <= o.getScheduleTimeMs() && !o.store.IsRestoreTimeUnknown() &&
+		!o.store.AreSchedulesAwaitingStatus() {
 		o.applyDueInstants(s)
 	}
 	if !s.IsBetweenRuns() {

@@ -193,9 +193,10 @@ func (c currentWorkerRules) reconcileTask(w *store.Worker, t *store.Task, cause 
 	c.work.scheduleService(s, cause)
 }
 
-// canMoveAtOnce reports whether t, on the draining worker w, is unready and has another worker to go to.
+// canMoveAtOnce reports whether t, on the draining worker w, is unready and has another worker to go to. During a status wait,
+// t may have become ready.
 func (c currentWorkerRules) canMoveAtOnce(s *store.Service, w *store.Worker, t *store.Task) bool {
-	return !w.Down && !t.IsReady() && c.scheduler.FindWorker(s, s.GetSlotRevision(s.GetSlot(t.Slot)), t.Slot) != nil
+	return !w.Down && !t.IsReady() && !c.store.IsAwaitingStatus() && c.scheduler.FindWorker(s, s.GetSlotRevision(s.GetSlot(t.Slot)), t.Slot) != nil
 }
 
 // shouldReinstate reports whether the predecessor of a slot becomes its task again, because the reason for its move has

@@ -73,32 +73,27 @@ func checkRepeatedRollback(s *store.Service, operation *api.RollbackService, tar
 			"and 'service rollback --to-revision %d %s' undoes that rollback", s.GetName(), current.GetRevision()-1, s.GetName())
 }
 
-// checkRollbackOfRotation rejects a rollback to target, with next as the resulting spec, if only finished rotations of secrets have
-// followed target. It would keep their versions, and so change nothing. The operator may mean a rotation, or the release before it.
+// checkRollbackOfRotation rejects a rollback to target, with next as the resulting spec, if the service differs from target
+// only by finished rotations of secrets. It would keep their versions, and so change nothing. The operator may mean a rotation, or the release before it.
 func checkRollbackOfRotation(s *store.Service, target *api.Revision, next *api.ServiceSpec) error {
 	current, revisions := s.Config.Spec, s.Config.Revisions
 	hasEqualVersion := func(a, b *api.SecretReference) bool { return a.GetVersion() == b.GetVersion() }
 	hasCurrentVersions := func(other *api.ServiceSpec) bool {
 		return slices.EqualFunc(other.GetTask().GetSecrets(), current.GetTask().GetSecrets(), hasEqualVersion)
 	}
-	if len(s.Config.Retained) > 0 && !s.IsRolloutSuspended() || hasCurrentVersions(target.GetSpec()) || !hasCurrentVersions(next) {
-		return nil
-	}
-	for len(revisions) > 0 && spec.ServiceEqualsExceptSecretVersions(revisions[len(revisions)-1].GetSpec(), current) {
-		revisions = revisions[:len(revisions)-1]
-	}
-	if len(revisions) > 0 && target.GetRevision() <= revisions[len(revisions)-1].GetRevision() {
+	if len(s.Config.Retained) > 0 && !s.IsRolloutSuspended() || hasCurrentVersions(target.GetSpec()) || !hasCurrentVersions(next) ||
+		!spec.ServiceEqualsExceptSecretVersions(target.GetSpec(), current) {
 		return nil
 	}
 	remedy := "'secret update' with the earlier value undoes a rotation"
 	for _, release := range slices.Backward(revisions) {
-		if release.GetOutcome() == api.RevisionOutcome_REVISION_OUTCOME_SUCCEEDED {
+		if release.GetOutcome() == api.RevisionOutcome_REVISION_OUTCOME_SUCCEEDED && !spec.ServiceEqualsExceptSecretVersions(release.GetSpec(), current) {
 			remedy += stable.Sprintf(", and 'service rollback --to-revision %d %s' restores the earlier spec", release.GetRevision(), s.GetName())
 			break
 		}
 	}
 	return rejection.New(api.ResultCode_RESULT_CODE_CONFLICT,
-		"service %q has only got new secret versions since revision %d, which a rollback keeps, so it would change nothing: %s",
+		"service %q differs from revision %d only in secret versions, which a rollback keeps, so it would change nothing: %s",
 		s.GetName(), target.GetRevision(), remedy)
 }
 

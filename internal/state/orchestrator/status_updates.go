@@ -80,7 +80,8 @@ func (o *Orchestrator) applyExit(t *store.Task, statusUpdate *statepb.TaskStatus
 	// A task that is meant to run to completion has not failed by doing so.
 	completed := statusUpdate.GetExitCode() == 0 && s.Config.Spec.GetRestart().GetCondition() != api.RestartCondition_RESTART_CONDITION_ANY
 	previous := *s.GetSlot(t.Slot)
-	if previous.PredecessorID == t.ID {
+	isPredecessor := previous.PredecessorID == t.ID
+	if isPredecessor {
 		if !completed || !o.rules.hasDoneSuccessorsWork(s, t) {
 			o.tasks.dropPredecessor(s, t.Slot)
 			return
@@ -106,6 +107,10 @@ func (o *Orchestrator) applyExit(t *store.Task, statusUpdate *statepb.TaskStatus
 		next.Reservation = store.NewReservation(store.GetWorkerIndex(t.ID), t.Template)
 	}
 	o.store.WriteSlot(s, t.Slot, next)
+	if isPredecessor && !s.Config.IsCurrent(next.Revision) && !o.store.IsBelowLevel6() {
+		// The rollout has passed over the slot if no worker had room for it, and only the start of a task would bring it back.
+		o.revisions.rules.revisitSlot(s, t.Slot, cause)
+	}
 
 	o.revisions.rules.recordProgress(s, previous, completed)
 	if !completed && o.rollouts.rules.isMonitored(s, t, previous) {

@@ -15,6 +15,10 @@ const (
 	// maxStatusWaitMs bounds a wait for a worker that some managers do not reach. It is twice the heartbeat timeout, so a dead worker
 	// is marked down first.
 	maxStatusWaitMs = 20_000
+	// maxScheduleWaitMs bounds the wait after a short outage. With that outage, it is below the least start deadline of a run.
+	maxScheduleWaitMs = 4000
+	// MinShortOutageMs is the smallest jump of cluster time after which schedules wait. Reports come every 250 ms.
+	MinShortOutageMs = maxClockStepMs + 1
 	// postponedTurnDelayMs is the interval at which a service checks whether the wait has ended.
 	postponedTurnDelayMs = 250
 )
@@ -23,6 +27,14 @@ const (
 func (o *Orchestrator) BeginStatusWait() {
 	if !o.store.IsBelowLevel6() {
 		o.store.Recovery.StatusWait = store.StatusWait{Height: o.store.Block.Height, DeadlineClockMs: o.store.ClockMs + maxStatusWaitMs}
+	}
+}
+
+// BeginScheduleWait follows an outage that is shorter than MinManagerOutageMs, such as a change of the leader. Postponing all
+// decisions would delay every scale-down, but an instant that is due now or soon must not misjudge a run that has exited meanwhile.
+func (o *Orchestrator) BeginScheduleWait() {
+	if _, isDue := o.store.FindDueJob(o.store.TimeMs + maxScheduleWaitMs); isDue && !o.store.AreSchedulesAwaitingStatus() && !o.store.IsBelowLevel6() {
+		o.store.Recovery.StatusWait = store.StatusWait{Height: o.store.Block.Height, DeadlineClockMs: o.store.ClockMs + maxScheduleWaitMs, IsForSchedules: true}
 	}
 }
 

@@ -28,10 +28,17 @@ type StatusWait struct {
 	DeadlineClockMs int64
 	// ReporterMask has the bit of each manager that has reported a complete status since Height.
 	ReporterMask uint32
+	// IsForSchedules is set if only the instants of schedules wait.
+	IsForSchedules bool
 }
 
-// IsAwaitingStatus reports whether a status wait has begun, and not ended.
-func (st *Store) IsAwaitingStatus() bool { return st.Recovery.StatusWait.Height != 0 }
+// IsAwaitingStatus reports whether a status wait for all decisions has begun, and not ended.
+func (st *Store) IsAwaitingStatus() bool {
+	return st.AreSchedulesAwaitingStatus() && !st.Recovery.StatusWait.IsForSchedules
+}
+
+// AreSchedulesAwaitingStatus reports whether any status wait has begun, and not ended.
+func (st *Store) AreSchedulesAwaitingStatus() bool { return st.Recovery.StatusWait.Height != 0 }
 
 // IsRecovering reports whether the grace period after a shared outage is running.
 func (st *Store) IsRecovering() bool { return st.ClockMs < st.Recovery.EndClockMs }

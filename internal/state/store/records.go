@@ -18,8 +18,8 @@ func (st *Store) MakeFleetRecord() *statepb.FleetRecord {
 		BusyUntilClockMs: st.BusyUntilClockMs, RemovedServiceVersion: st.RemovedServiceVersion, RemovalCount: st.Trees.Removals.count,
 		RecoveryStartClockMs: st.Recovery.StartClockMs, RecoveryEndClockMs: st.Recovery.EndClockMs, RecoveryGraceMs: st.Recovery.GraceMs,
 		StatusWaitHeight: st.Recovery.StatusWait.Height, StatusDeadlineClockMs: st.Recovery.StatusWait.DeadlineClockMs,
-		StatusReporterMask: st.Recovery.StatusWait.ReporterMask,
-		HasWideIndexes:     st.Trees.isWide, SubnetOffset: st.subnetOffset, Network: st.Network, PeerScan: st.PeerScan, RouteScanCursor: st.routeScanCursor,
+		StatusReporterMask: st.Recovery.StatusWait.ReporterMask, IsStatusWaitForSchedules: st.Recovery.StatusWait.IsForSchedules,
+		HasWideIndexes: st.Trees.isWide, SubnetOffset: st.subnetOffset, Network: st.Network, PeerScan: st.PeerScan, RouteScanCursor: st.routeScanCursor,
 		VolumeLocationCount: uint64(st.Volumes.locations.Len()), VolumeClaimCount: uint64(st.CountClaims()),
 		WaiterScanCursor: st.Volumes.Scan.Cursor, IsWaiterScanRequested: st.Volumes.Scan.IsRequested,
 		Volumes: st.Catalog.makeFleetRecord(), Preemption: st.Priorities.Record, Pause: st.Pause, RestoredAtMs: st.Jobs.RestoredAtMs,
@@ -42,7 +42,7 @@ func (st *Store) LoadFleetRecord(record *statepb.FleetRecord) {
 	st.Network = cmp.Or(record.GetNetwork(), st.Network)
 	st.Recovery = Recovery{
 		record.GetRecoveryStartClockMs(), record.GetRecoveryEndClockMs(), record.GetRecoveryGraceMs(),
-		StatusWait{record.GetStatusWaitHeight(), record.GetStatusDeadlineClockMs(), record.GetStatusReporterMask()},
+		StatusWait{record.GetStatusWaitHeight(), record.GetStatusDeadlineClockMs(), record.GetStatusReporterMask(), record.GetIsStatusWaitForSchedules()},
 	}
 }
 

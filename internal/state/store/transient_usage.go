@@ -92,6 +92,14 @@ func (st *Store) GetStoppingUsage(prefix string) (usage Usage) {
 	return usage
 }
 
+// GetAllStoppingUsage is GetStoppingUsage with the stopping tasks for which an unready replica may be waiting.
+func (st *Store) GetAllStoppingUsage(prefix string) (usage Usage) {
+	if !st.IsBelowLevel6() {
+		st.getUsageSum(prefix).allStopping.addTo(&usage)
+	}
+	return usage
+}
+
 // GetExcessUsage returns what the tasks that countExcessTasks counts in the scope of prefix will use as stopping tasks. It is 0
 // below feature level 6.
 func (st *Store) GetExcessUsage(prefix string) (usage Usage) {
@@ -136,11 +144,9 @@ func (st *Store) AwaitsQuota(s *Service) bool {
 		return false
 	}
 	sum := st.getUsageSum(s.Quota.Prefix)
-	// A task of s that started now would not wait for the stopping ones that measureStoppingExcess leaves out.
-	sum.stopping.add(s.footprint.stopping, -1)
-	sum.stopping.add(s.stoppingReservation, 1)
-	sum.stopping.add(sum.excess, 1)
-	return st.exceedsQuota(s, sum.stopping)
+	// The unready replicas that measureStoppingExcess counts for stopping tasks need not be waiting for those.
+	sum.allStopping.add(sum.excess, 1)
+	return st.exceedsQuota(s, sum.allStopping)
 }
 
 // CountReplicasAwaitingQuota returns the number of replicas of s without a task if AwaitsQuota holds, and otherwise 0.

@@ -65,8 +65,8 @@ type footprint struct {
 	// excessTasks is the result of countExcessTasks.
 	excessTasks      uint32
 	exists, isGlobal bool
-	// stopping is the result of measureStoppingExcess.
-	stopping reservation
+	// stopping is the result of measureStoppingExcess, and allStopping is what all stopping tasks reserve.
+	stopping, allStopping reservation
 }
 
 func measureSpecFootprint(c *ServiceConfig) specFootprint {
@@ -92,8 +92,8 @@ type usageSum struct {
 	globalCPUMillis, globalMemoryMiB, globalGPUs int64
 	surge, level5Surge                           surgeSum
 	// These count from feature level 6. unplanned holds the second tasks that surge omits.
-	rebalanceSurge, unplanned, stopping, excess reservation
-	excessTasks                                 int64
+	rebalanceSurge, unplanned, stopping, allStopping, excess reservation
+	excessTasks                                              int64
 }
 
 // surgeSum holds the reservations of the second tasks of rollouts, and apart from them those that global services add on each worker.
@@ -151,6 +151,7 @@ func (u *usageSum) add(p *footprint, sign int64) {
 	u.fixed[ResourceGPUs] += sign * int64(p.replicas) * int64(p.gpus)
 	u.rebalanceSurge.addTasks(p, sign*int64(p.rebalanceSurge))
 	u.stopping.add(p.stopping, sign)
+	u.allStopping.add(p.allStopping, sign)
 	u.excess.addTasks(p, sign*int64(p.excessTasks))
 	u.excessTasks += sign * int64(p.excessTasks)
 	if p.maxSurge|p.level5Surge|p.secondTasks != 0 {
@@ -188,7 +189,7 @@ func (st *Store) UpdateFootprint(s *Service, isDeleted bool) {
 			next.replicas = max(s.Replicas, *s.FallbackReplicas)
 		}
 		next.rebalanceSurge, next.stopping = measureRebalanceSurge(s, s.Replicas), measureStoppingExcess(s, &next)
-		next.excessTasks = countExcessTasks(s, next.replicas)
+		next.excessTasks, next.allStopping = countExcessTasks(s, next.replicas), s.stoppingReservation
 	}
 	if next == s.footprint {
 		return

@@ -48,6 +48,8 @@ type FleetRecord struct {
 	StatusWaitHeight      uint64 `protobuf:"varint,213,opt,name=status_wait_height,json=statusWaitHeight,proto3" json:"status_wait_height,omitempty"`
 	StatusDeadlineClockMs int64  `protobuf:"varint,211,opt,name=status_deadline_clock_ms,json=statusDeadlineClockMs,proto3" json:"status_deadline_clock_ms,omitempty"`
 	StatusReporterMask    uint32 `protobuf:"varint,212,opt,name=status_reporter_mask,json=statusReporterMask,proto3" json:"status_reporter_mask,omitempty"`
+	// The status wait follows a short outage, and delays only the instants of schedules.
+	IsStatusWaitForSchedules bool `protobuf:"varint,214,opt,name=is_status_wait_for_schedules,json=isStatusWaitForSchedules,proto3" json:"is_status_wait_for_schedules,omitempty"`
 	// The number of workers that have been removed at feature level 2 or later.
 	RemovalCount uint64 `protobuf:"varint,23,opt,name=removal_count,json=removalCount,proto3" json:"removal_count,omitempty"`
 	// Added to a worker's index to number its subnet. It derives from the key of the first container worker, so that
@@ -214,6 +216,13 @@ func (x *FleetRecord) GetStatusReporterMask() uint32 {
 		return x.StatusReporterMask
 	}
 	return 0
+}
+
+func (x *FleetRecord) GetIsStatusWaitForSchedules() bool {
+	if x != nil {
+		return x.IsStatusWaitForSchedules
+	}
+	return false
 }
 
 func (x *FleetRecord) GetRemovalCount() uint64 {
@@ -3176,8 +3185,7 @@ var File_internal_wire_statepb_fleet_proto protoreflect.FileDescriptor
 const file_internal_wire_statepb_fleet_proto_rawDesc = "" +
 	"\n" +
 	"!internal/wire/statepb/fleet.proto\x12\n" +
-	"quorate.v1\x1a\rapi/job.proto\x1a\x11api/network.proto\x1a\x0fapi/query.proto\x1a\x0eapi/spec.proto\x1a\x10api/volume.proto\x1a\"internal/wire/statepb/volume.proto\"\xe7\n" +
-	"\n" +
+	"quorate.v1\x1a\rapi/job.proto\x1a\x11api/network.proto\x1a\x0fapi/query.proto\x1a\x0eapi/spec.proto\x1a\x10api/volume.proto\x1a\"internal/wire/statepb/volume.proto\"\xa8\v\n" +
 	"\vFleetRecord\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12\x19\n" +
 	"\bclock_ms\x18\x02 \x01(\x03R\aclockMs\x12#\n" +
@@ -3194,7 +3202,8 @@ const file_internal_wire_statepb_fleet_proto_rawDesc = "" +
 	"\x11recovery_grace_ms\x18\x16 \x01(\x03R\x0frecoveryGraceMs\x12-\n" +
 	"\x12status_wait_height\x18\xd5\x01 \x01(\x04R\x10statusWaitHeight\x128\n" +
 	"\x18status_deadline_clock_ms\x18\xd3\x01 \x01(\x03R\x15statusDeadlineClockMs\x121\n" +
-	"\x14status_reporter_mask\x18\xd4\x01 \x01(\rR\x12statusReporterMask\x12#\n" +
+	"\x14status_reporter_mask\x18\xd4\x01 \x01(\rR\x12statusReporterMask\x12?\n" +
+	"\x1cis_status_wait_for_schedules\x18\xd6\x01 \x01(\bR\x18isStatusWaitForSchedules\x12#\n" +
 	"\rremoval_count\x18\x17 \x01(\x04R\fremovalCount\x12#\n" +
 	"\rsubnet_offset\x18\x1e \x01(\rR\fsubnetOffset\x128\n" +
 	"\tpeer_scan\x18\xaa\x01 \x01(\v2\x1a.quorate.v1.PeerScanRecordR\bpeerScan\x120\n" +

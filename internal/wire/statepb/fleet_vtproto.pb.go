@@ -41,6 +41,7 @@ func (m *FleetRecord) CloneVT() *FleetRecord {
 	r.StatusWaitHeight = m.StatusWaitHeight
 	r.StatusDeadlineClockMs = m.StatusDeadlineClockMs
 	r.StatusReporterMask = m.StatusReporterMask
+	r.IsStatusWaitForSchedules = m.IsStatusWaitForSchedules
 	r.RemovalCount = m.RemovalCount
 	r.SubnetOffset = m.SubnetOffset
 	r.PeerScan = m.PeerScan.CloneVT()
@@ -923,6 +924,9 @@ func (this *FleetRecord) EqualVT(that *FleetRecord) bool {
 		return false
 	}
 	if this.StatusWaitHeight != that.StatusWaitHeight {
+		return false
+	}
+	if this.IsStatusWaitForSchedules != that.IsStatusWaitForSchedules {
 		return false
 	}
 	if !this.Pause.EqualVT(that.Pause) {
@@ -2229,6 +2233,18 @@ func (m *FleetRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1e
 		i--
 		dAtA[i] = 0x82
+	}
+	if m.IsStatusWaitForSchedules {
+		i--
+		if m.IsStatusWaitForSchedules {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xd
+		i--
+		dAtA[i] = 0xb0
 	}
 	if m.StatusWaitHeight != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StatusWaitHeight))
@@ -5184,6 +5200,9 @@ func (m *FleetRecord) SizeVT() (n int) {
 	if m.StatusWaitHeight != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.StatusWaitHeight))
 	}
+	if m.IsStatusWaitForSchedules {
+		n += 3
+	}
 	if m.Pause != nil {
 		l = m.Pause.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -6850,6 +6869,26 @@ func (m *FleetRecord) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 214:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsStatusWaitForSchedules", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsStatusWaitForSchedules = bool(v != 0)
 		case 480:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Pause", wireType)
