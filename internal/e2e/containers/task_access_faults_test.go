@@ -19,6 +19,8 @@ import (
 	"github.com/prometheus/procfs"
 	"github.com/samber/lo"
 	"github.com/stretchr/testify/require"
+
+	"github.com/quorate/quorate/internal/verify/testcluster"
 )
 
 // startScript runs script in the task web.1, and returns once it has started.
@@ -172,4 +174,17 @@ func TestInterruptedCopyToATaskKeepsTheEarlierFiles(t *testing.T) {
 	const inspection = `quorate task exec web.1 sh -c 'cd /tmp/tree && ls -A && cat ./-* && sha256sum large'`
 	f.expectExitCode(inspection, 0, "^-it's a\nlarge\nold\n01d09d19c2139a46")
 	f.expectExitCode("echo old >tree/large && quorate task cp tree web.1:/tmp && "+inspection, 0, "^-it's a\nlarge\nnew\n01d09d19c2139a46")
+}
+
+func TestCommandGetsItsInputBeforeAndAfterALiveRestore(t *testing.T) {
+	t.Parallel()
+	n, _ := startNetwork(t, testcluster.Options{})
+	n.engineArguments = []string{"--live-restore"}
+	m := n.addMachines(1, executablePath)[0]
+	m.pushBusybox()
+	m.expectSuccess("service create --name web --update-monitor 100ms REGISTRY/busybox nc -ll -p 9000", "")
+	m.expectExitCode("echo before | quorate task exec -i web.1 cat", 0, "^before\n$")
+	require.NoError(t, m.engine.Stop())
+	require.NoError(t, m.engine.Start())
+	m.expectExitCode("echo after | quorate task exec -i web.1 cat", 0, "^after\n$")
 }
