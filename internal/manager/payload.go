@@ -19,7 +19,7 @@ import (
 
 // BuildPayload selects the reports and the pooled commands for a child of head.
 func (a application) BuildPayload(head *blockState) []byte {
-	payload := a.selectPayload(head)
+	payload := a.selectPayload(head, a.pool.Select)
 	if a.screening.isActive() {
 		payload = a.screenPayload(head.state, payload)
 	}
@@ -30,9 +30,9 @@ func (a application) BuildPayload(head *blockState) []byte {
 	return api.Encode(payload)
 }
 
-func (m *Manager) selectPayload(head *blockState) *statepb.Payload {
+func (m *Manager) selectPayload(head *blockState, selectCommands func(parent *state.State, byteBudget, bulkBudget int) []*api.SignedCommand) *statepb.Payload {
 	payload := &statepb.Payload{Reports: m.reports.SelectForBlock(head.state)}
-	payload.Commands = m.pool.Select(head.state, validity.MaxPayloadBytes-payload.SizeVT(), m.getBulkBudget(head))
+	payload.Commands = selectCommands(head.state, validity.MaxPayloadBytes-payload.SizeVT(), m.getBulkBudget(head))
 	return payload
 }
 

@@ -69,7 +69,7 @@ func (m *Manager) runBlock(parent *state.State, block state.Block) (*state.State
 func (m *Manager) screenAsFollower(head *blockState, now time.Time) {
 	if m.screening.isPollDue(now) {
 		defer m.screening.recordPoll(time.Now())
-		if payload := m.selectPayload(head); payload.SizeVT() > 0 {
+		if payload := m.selectPayload(head, m.pool.SelectAsFollower); payload.SizeVT() > 0 {
 			m.screenPayload(head.state, payload)
 		}
 	}

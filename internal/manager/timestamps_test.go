@@ -1,6 +1,7 @@
 package manager
 
 import (
+	"log/slog"
 	"slices"
 	"testing"
 	"time"
@@ -217,4 +218,20 @@ func TestLeaderOmitsTheUnusedIDsOfItsOnlyTimestamp(t *testing.T) {
 	require.NoError(t, payload.UnmarshalVT(fixture.leader.BuildPayload(&blockState{state: fixture.State})))
 	require.Less(t, payload.Timestamps[0].SizeVT(), 320)
 	require.ErrorContains(t, fixture.leader.receiveTimestamp(3, payload.Timestamps[0]), "no omitted IDs")
+}
+
+// An honest leader omits a command that panics, and a follower never holds a peer's timestamp for it.
+func TestFollowerScreensACommandOfAnExpiringKey(t *testing.T) {
+	fixture := newTimestampFixture(t)
+	follower := fixture.follower
+	follower.config.Logger = slog.New(slog.DiscardHandler)
+	follower.config.InspectExecution = func(block state.Block, _ *state.State, _ *state.Effects) {
+		if len(block.Commands) > 0 {
+			panic("injected")
+		}
+	}
+	follower.screening.endsAt = time.Now().Add(time.Hour)
+	follower.pool.Add([]*state.Command{fixture.SignCommand(1, &api.Command{Sequence: 1})}, nil, time.Now())
+	_, oldest, _ := follower.ForwardWork(&blockState{state: fixture.State}, 4, time.Now())
+	require.Zero(t, oldest, "the time from which the leader is timed")
 }

@@ -43,7 +43,7 @@ func (b *backlog) newCandidate(pending *entry) candidate {
 }
 
 // listRunnable returns the commands of signer for one block that apply in this order on parent.
-func (p *Pool) listRunnable(parent *state.State, signer *backlog, bulkBudget int) []candidate {
+func (p *Pool) listRunnable(parent *state.State, signer *backlog, bulkBudget int, needsTimestamps bool) []candidate {
 	var heads []*entry
 	for key, pending := range signer.sessions {
 		if head := p.findProposableHead(parent, key, pending); head != nil {
@@ -61,7 +61,7 @@ func (p *Pool) listRunnable(parent *state.State, signer *backlog, bulkBudget int
 			charged := parent.GetChargedBytes(next.command)
 			isOverBudget := charged > 0 && chargedBytes >= parent.GetByteBudget(next.command.Signer)
 			if isOverBudget || !p.mayPropose(next, bulkBudget) || !next.isContested && p.isOverdue(parent, next.command) ||
-				p.usesExpiredRight(parent, next.command) || next.peerTimestamp.isMissing(parent, next.command) {
+				p.usesExpiredRight(parent, next.command) || needsTimestamps && next.peerTimestamp.isMissing(parent, next.command) {
 				break
 			}
 			runnable, chargedBytes = append(runnable, signer.newCandidate(next)), chargedBytes+charged
@@ -93,10 +93,19 @@ func ReachesOperationTarget(parent *state.State, operationCount int) bool {
 // Select returns the commands of a block on parent, within byteBudget. Signers take turns, so a large backlog
 // displaces only itself. It adds bulk commands only while those are below bulkBudget.
 func (p *Pool) Select(parent *state.State, byteBudget, bulkBudget int) []*api.SignedCommand {
+	return p.selectCommands(parent, byteBudget, bulkBudget, true)
+}
+
+// SelectAsFollower returns what a follower expects of the leader's Select. Only the leader receives the timestamps of peers.
+func (p *Pool) SelectAsFollower(parent *state.State, byteBudget, bulkBudget int) []*api.SignedCommand {
+	return p.selectCommands(parent, byteBudget, bulkBudget, false)
+}
+
+func (p *Pool) selectCommands(parent *state.State, byteBudget, bulkBudget int, needsTimestamps bool) []*api.SignedCommand {
 	var queues [][]candidate
 	p.mutex.Lock()
 	for _, signer := range p.backlogs {
-		if runnable := p.listRunnable(parent, signer, bulkBudget); len(runnable) > 0 {
+		if runnable := p.listRunnable(parent, signer, bulkBudget, needsTimestamps); len(runnable) > 0 {
 			queues = append(queues, runnable)
 		}
 	}
