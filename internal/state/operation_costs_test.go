@@ -121,6 +121,20 @@ func TestResharingIsNotRejectedForItsCost(t *testing.T) {
 	require.Greater(t, effects.scanCost, maxScanCost)
 }
 
+// The command line changes all workers of a filter in one command.
+func TestRelabelingOfAFleetIsNotRejectedForItsCost(t *testing.T) {
+	c := newCluster(t)
+	c.applyInCommands(buildEach(2000, "w", func(name string) *api.Operation {
+		add := buildAddWorker(name)
+		add.GetAddWorker().Spec.Labels = buildLabels(20, 1)
+		return add
+	}), 1000)
+	effects := c.applyOperations(buildEach(2000, "w", func(name string) *api.Operation {
+		return buildUpdateWorker(&api.UpdateWorker{Name: name, AddLabels: []*api.Label{{Key: "patched"}}})
+	})...)
+	require.Greater(t, effects.scanCost, maxScanCost)
+}
+
 func TestRevocationsAndThePauseDoNotWaitForAnyBudget(t *testing.T) {
 	c := newCluster(t)
 	c.applyOperations(buildAddAdministrator("first"), buildAddAdministrator("second"), c.buildLastingToken("token"))

@@ -121,7 +121,7 @@ func defineServiceOperations() []operationDefinition[*api.Operation] {
 func defineWorkerOperations() []operationDefinition[*api.Operation] {
 	return []operationDefinition[*api.Operation]{
 		defineOperation((*api.Operation).GetUpdateWorker, operationDefinition[*api.UpdateWorker]{
-			action: "worker.update", featureLevel: 1, role: roleAdmin, class: eventClassWorkload,
+			action: "worker.update", featureLevel: 1, role: roleAdmin, class: eventClassWorkload, flags: flagExceedsScanLimit,
 			getTarget:   (*api.UpdateWorker).GetName,
 			measureCost: (*State).measureWorkerUpdate,
 			apply: func(s *State, r *request, update *api.UpdateWorker) error {

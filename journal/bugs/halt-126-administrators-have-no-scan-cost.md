@@ -12,7 +12,7 @@ in one run each on a busy machine. A block of 4,000 dry runs that read no stored
 | `worker.add` | 1,024 open proposals | 16 s | 0.07 s |
 | `grant.update` | 510 permissions and 64 mounts | 7.8 s | 0.13 s |
 | `replacement.complete` | 10,000 secrets | 3.7 s | 0.02 s |
-| `worker.update` | 127 labels | 2.4 s | 0.25 s |
+| `worker.update` | 127 labels | 2.4 s | 0.18 s, and 1.6 s as one command |
 | 400 `network.update` | 200,000 tasks during a change of the address range | 2.3 s | 0.03 s |
 | `operator.remove`, `operator.suspend`, `cluster.approval-threshold` | 4,000 administrators and 1,000 join tokens | 1.0 s | 0.27 s |
 | `service.logs` | | 0.79 s | 0.22 s |
@@ -29,8 +29,10 @@ in one run each on a busy machine. A block of 4,000 dry runs that read no stored
 
 **Tests.** `TestOperationsOfAdministratorsAreLimitedInABlockAndWaitForTheByteBudget` and the others of `internal/state/operation_costs_test.go`.
 
-**Cost.** Those commands can be postponed to a later block, and wait for their signer's byte budget. A command is rejected after about 240 relabelings of a worker with 127 labels, or 500 new join tokens beside 1,000.
+**Cost.** Those commands can be postponed to a later block, and wait for their signer's byte budget. A command is rejected after about 500 new join tokens beside 1,000.
 A join is charged 4 bytes for each change of an open proposal.
 
 **Limits.** Below level 6 the operations stay without a limit, because their results are released. One operation is still never divided, so a `network.update` during a change of the range can read every task once.
 A command of reshared secrets is charged but never rejected, because released clients send batches of a fixed size. The largest took 0.17 s.
+So is one that updates workers. At first it was rejected, and an independent tester (a model) found that `node update --filter` then failed for 2,000 workers with 16 labels
+(`TestRelabelingOfAFleetIsNotRejectedForItsCost`). The largest, 4,000 relabelings with 127 labels each, still executes for 1.6 s, after which its key waits for about 30 s. Half of that time rebuilds the index of unchanged labels.
