@@ -28,7 +28,7 @@ func (s *socket) readStatistics() (path pathStatistics, ok bool) {
 			isStalled:         info.Unacked >= info.Snd_cwnd || info.Notsent_bytes+info.Sacked+info.Lost > 0,
 			segmentBytes:      int(info.Snd_mss),
 		}
-		if info.Retransmits > 0 && time.Duration(info.Rto)*time.Microsecond > max(2*maxRetransmissionTimeout, 6*path.roundTrip) {
+		if info.Retransmits > 0 && time.Duration(info.Rto)*time.Microsecond > maxRetransmissionTimeout {
 			path.backedOffCount = 1
 		}
 	})
