@@ -10,4 +10,7 @@
 
 **What is inherent.** Let an instance move from X to W while X is unreachable, and let X stay so until the old cluster ends. Only W and the lost managers then know of the move. The backup and all reported markers equal those of a history without it, so a rule that holds this instance holds all instances, which is what happens until `restore finish`. `--without` is the administrator's choice to continue. The same holds for a worker that is newer than the backup and neither joins before the finish nor is named: nothing shows that it exists, so its copies are only listed, with the event `volume.copy-found`.
 
+**Second reader** (a model, by reading). The proof holds. It needs a move without data or a selection, because a move with data makes the marker on X inactive before it commits. Both starts precede any report of W, so no rule prevents them.
+That the tasks continue after a newer worker has joined is a choice and not inherent: its report could stop them, but so could that of anyone with a join token, and both copies remain either way.
+
 **Tests.** `TestStoreThatHasMissedTheRestoreReportsItsCopiesBeforeItCreatesOne`, `TestInstanceThatHasMovedToAnAbsentStoreIsLostAtItsReturn`, `TestReplicaThatAnOperatorHasStartedEmptyStopsWhenTheAbsentStoreReturns`, `TestRestoreWaitsForAWorkerThatIsNewerThanTheBackupAndOff`, `TestStoreThatIsNewerThanTheRestoreStopsNoTask`.

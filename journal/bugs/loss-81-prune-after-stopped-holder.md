@@ -25,4 +25,7 @@ result is outside `ROOT/volumes`, and otherwise deletes recursively.
 **What is inherent.** The engine owns these volumes, and a container is the only reference that it respects. Root can remove that reference: while no agent runs, with `docker kill`, `docker rm -f` or
 `docker stop -t 0` just before the prune, or if the engine needs over 5 s to start a holder. The instance is then `lost`, unless someone creates a volume of that name before the agent looks. Only data in the store is safe from that.
 
+**Second reader** (a model). The argument holds for an agent that leaves the engine's layout as it is, and the link in the table was a real attempt at the alternative. Two further options failed on Docker 20.10.24: creating the existing volume
+again with an option changes nothing, and with an immutable volume directory the prune still deletes the files in `_data`.
+
 **Tests.** `TestDockerPruneKeepsAMigratedVolumeUntilItsDeletion`, `TestDockerRemovedExternalVolumeIsMissing` and, in a cluster, `TestPruneKeepsAnExternalVolumeUntilTheClusterReleasesIt`. They ran on Docker 20.10.24 only.

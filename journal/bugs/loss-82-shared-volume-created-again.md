@@ -16,4 +16,7 @@ creating one to read it is the bug. So the driver asks the plugin's socket. With
 
 **What is inherent.** A plugin that reports the scope `local` but deletes common data looks, on a worker that has not prepared a task with the volume at level 5, like one that needs its first definition.
 
+**Second reader** (a model, by reading). The proof holds for the plugin's interface: its responses are equal in both histories, and no other worker need be reachable. Only the volume's content could tell them apart. An empty volume proves nothing,
+because a task may have left it so, and a marker file of the cluster would break programs such as `initdb`, which require an empty directory. The data is gone before the cluster acts in either case.
+
 **Tests.** `TestSharedPluginVolumeIsRequiredOnceATaskHasRun` and `TestDockerDoesNotCreateADeletedSharedVolumeAgain`. No test has a managed plugin.

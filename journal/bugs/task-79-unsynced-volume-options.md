@@ -27,7 +27,9 @@ Found by an independent tester of the driver (a model), in 3 of 3 runs with Dock
 **Second fix.** For a named volume, the driver creates the link before its request, and then replaces it by fsync and rename. A reboot, a failed request or the agent's next start removes the link's target, and the volume is
 [created again](task-78-engine-crash-leaves-incomplete-volume.md). Version 28 writes the file atomically, and gets no link. The options of an anonymous volume are synced before its task starts.
 
-**What is inherent.** The engine names an anonymous volume, so a crash between its write and that sync can leave the file empty, if the spec gives it options. An agent without the packaged unit's `CAP_DAC_OVERRIDE`
-cannot reach the file, and has only the first fix. Deleting the empty file lets the engine start.
+**Third fix.** This entry called the window of an anonymous volume with options inherent, because the engine names it. A second reader (a model) found that wrong: the driver can choose the name. It now creates such a volume like a named one,
+and removes it with its container, or at its next start if it has none. An agent of an earlier release leaves those volumes behind.
 
-**Tests.** `TestDockerCrashDuringTheCreationOfACopyLeavesItUsable` writes the empty file itself, and kills and restarts Docker 20.10.24. `TestOptionsOfANewVolumeAreSynced` and `TestOptionsOfAnAnonymousVolumeAreSynced` use a fake engine.
+**What is inherent.** An agent without the packaged unit's `CAP_DAC_OVERRIDE` cannot reach the file, and the engine's API has no request that syncs it, so that agent has only the first fix. Deleting the empty file lets the engine start.
+
+**Tests.** `TestDockerCrashDuringTheCreationOfACopyLeavesItUsable` writes the empty file itself, and kills and restarts Docker 20.10.24, as does `TestDockerCrashDuringTheCreationOfAnAnonymousVolumeLeavesTheEngineUsable`. `TestOptionsOfANewVolumeAreSynced` and `TestOptionsOfAnAnonymousVolumeAreSynced` use a fake engine.

@@ -10,6 +10,7 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/moby/moby/api/types/volume"
 	"github.com/moby/moby/client"
 	"github.com/moby/moby/client/pkg/versions"
 	"github.com/samber/lo"
@@ -86,4 +87,57 @@ func TestDockerKeepsAVolumeThatIsCreatedByHandAfterARejectedCreation(t *testing.
 	require.ErrorContains(t, f.Prepare(t.Context(), task), "invalid option")
 	lo.Must(shared.engine.VolumeCreate(t.Context(), client.VolumeCreateOptions{Name: name}))
 	require.ErrorContains(t, f.Prepare(t.Context(), task), "not created by a worker")
+}
+
+func TestDockerCrashDuringTheCreationOfAnAnonymousVolumeLeavesTheEngineUsable(t *testing.T) {
+	f := newDockerFixture(t)
+	// The options identify the volumes of this test.
+	options := []*api.Label{{Key: "device", Value: filepath.Base(f.secretsDirectory)}, {Key: "type", Value: "tmpfs"}}
+	task := createTask(1, f.createSpec("wait"))
+	task.Spec.Container = &api.ContainerSpec{Mounts: []*api.Mount{{Target: "/data", VolumeOptions: options}}}
+	countVolumes := func() int {
+		return lo.CountBy(lo.Must(shared.engine.VolumeList(t.Context(), client.VolumeListOptions{})).Items, func(listed volume.Volume) bool {
+			return listed.Options["device"] == options[0].Value
+		})
+	}
+	info, volumesDirectory := lo.Must(shared.engine.Info(t.Context(), client.InfoOptions{})).Info, getVolumeDirectory(t, "")
+	knownEntries, hasCrashed, hasRestarted := lo.Must(filepath.Glob(volumesDirectory+"/*")), atomic.Bool{}, atomic.Bool{}
+	f.interceptEngine(func(engine http.Handler, response http.ResponseWriter, request *http.Request) {
+		if request.Method == http.MethodDelete && hasCrashed.Load() && !hasRestarted.Load() {
+			panic(http.ErrAbortHandler)
+		}
+		isCreation := strings.HasSuffix(request.URL.Path, "/volumes/create") || strings.HasSuffix(request.URL.Path, "/containers/create")
+		if !isCreation || hasCrashed.Swap(true) {
+			engine.ServeHTTP(response, request)
+			return
+		}
+		engine.ServeHTTP(httptest.NewRecorder(), request)
+		for _, directory := range lo.Without(lo.Must(filepath.Glob(volumesDirectory+"/*")), knownEntries...) {
+			if versions.LessThan(info.ServerVersion, "28") {
+				lo.Must0(os.WriteFile(filepath.Join(directory, "opts.json"), nil, 0o600))
+			}
+		}
+		panic(http.ErrAbortHandler)
+	})
+	require.Error(t, f.Prepare(t.Context(), task))
+	require.NoError(t, shared.engine.Signal(syscall.SIGKILL))
+	require.NoError(t, shared.engine.Stop())
+	require.NoError(t, shared.engine.Start())
+	hasRestarted.Store(true)
+	f.restartAgent()
+	require.Zero(t, countVolumes(), "the agent removes the volume of the interrupted preparation")
+
+	for _, isStarted := range []bool{false, true} {
+		task.ID++
+		require.NoError(t, f.Prepare(t.Context(), task))
+		require.Equal(t, 1, countVolumes())
+		if isStarted {
+			require.True(t, f.Start(task).Started)
+			f.restartAgent()
+			f.Stop(task.ID)
+			f.waitForExit(task.ID)
+		}
+		f.Remove(task.ID)
+		f.waitUntil("the removal of the volume", func() bool { return countVolumes() == 0 })
+	}
 }

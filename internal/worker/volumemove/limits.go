@@ -32,6 +32,9 @@ const (
 	// convergedBytes in a second, that amount replaces it.
 	convergedBytes = 8 << 20
 	maxPasses      = 8
+	// Under a bandwidth limit, a pass that does not halve is slow and not expensive. The passes then continue while each sends
+	// at most nine tenths of the previous one, up to maxLimitedPasses.
+	maxLimitedPasses = 64
 	// After that, passes pause for idlePassFactor times their duration, and at least for minIdlePause.
 	idlePassFactor = 4
 	minIdlePause   = 5 * time.Second

@@ -199,6 +199,24 @@ func TestLastPassUnderABandwidthLimitTakesAtMostOneSecond(t *testing.T) {
 	}
 }
 
+func TestPassesConvergeIfTheTasksChangeDataAtMostOfTheBandwidthLimit(t *testing.T) {
+	const bandwidthLimit = 1 << 20
+	for _, percent := range []int64{60, 80, 89} {
+		previousBytes, sentBytes := int64(0), int64(1000*bandwidthLimit)
+		for passCount := 1; !hasConverged(passCount, sentBytes, previousBytes, bandwidthLimit); passCount++ {
+			previousBytes, sentBytes = sentBytes, sentBytes*percent/100
+		}
+		require.LessOrEqual(t, sentBytes, int64(bandwidthLimit), "bytes of the pass before the stop at %d%% of the limit", percent)
+
+		// The move waits for a job, and each pass has the changes of the previous one and its pause.
+		for range 100 {
+			duration := time.Duration(sentBytes) * time.Second / bandwidthLimit
+			sentBytes = int64((duration + getIdlePause(duration, sentBytes, bandwidthLimit)).Seconds() * float64(bandwidthLimit*percent/100))
+			require.LessOrEqual(t, sentBytes, int64(45*bandwidthLimit), "bytes of a pass during the wait at %d%% of the limit", percent)
+		}
+	}
+}
+
 func TestSourceCancelsAMoveWhoseTargetStallsAfterTheStop(t *testing.T) {
 	source, _, order := prepareMove(t)
 	source.stallTimeout = time.Millisecond

@@ -206,7 +206,7 @@ func (o *outgoingCopy) sendWhileTasksRun(ctx context.Context, sender *volumecopy
 		isConverged = isConverged || hasConverged(passCount, sentBytes, previousBytes, order.BandwidthLimit)
 		if previousBytes = sentBytes; isConverged {
 			o.setStatus(sender, true, "")
-			_ = wait.Sleep(copying, max(idlePassFactor*time.Since(startedAt), minIdlePause))
+			_ = wait.Sleep(copying, getIdlePause(time.Since(startedAt), sentBytes, order.BandwidthLimit))
 		}
 	}
 	return nil
@@ -216,5 +216,17 @@ func (o *outgoingCopy) sendWhileTasksRun(ctx context.Context, sender *volumecopy
 // before it has sent. bandwidthLimit is in bytes per second, or 0.
 func hasConverged(passCount int, sentBytes, previousBytes int64, bandwidthLimit uint64) bool {
 	thresholdBytes := int64(min(convergedBytes, cmp.Or(bandwidthLimit, convergedBytes)))
-	return passCount == maxPasses || passCount > 1 && (sentBytes <= thresholdBytes || 2*sentBytes > previousBytes)
+	if bandwidthLimit != 0 {
+		return passCount >= maxLimitedPasses || passCount > 1 && (sentBytes <= thresholdBytes || 10*sentBytes > 9*previousBytes)
+	}
+	return passCount >= maxPasses || passCount > 1 && (sentBytes <= thresholdBytes || 2*sentBytes > previousBytes)
+}
+
+// getIdlePause returns the pause after a pass that has sent sentBytes in duration, once the copy has converged. The time that bandwidthLimit
+// has taken does not count, or else the changes of each pause would exceed those of the previous one.
+func getIdlePause(duration time.Duration, sentBytes int64, bandwidthLimit uint64) time.Duration {
+	if bandwidthLimit != 0 {
+		duration -= time.Duration(float64(sentBytes) / float64(bandwidthLimit) * float64(time.Second))
+	}
+	return max(idlePassFactor*duration, minIdlePause)
 }

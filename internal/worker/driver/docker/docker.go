@@ -176,6 +176,7 @@ func Open(ctx context.Context, config Config) (_ *Driver, err error) {
 	}
 	d.problem.Store(d.findProblem(engineSetup{}))
 	d.killAbandonedProcesses()
+	d.removeOrphanedVolumes(ctx)
 	d.background.Go(func() { d.monitorEngine(endEngineContext) })
 	d.background.Go(d.watchStopSignals)
 	return d, nil

@@ -110,6 +110,9 @@ func (d *Driver) removeContainer(ctx context.Context, t *task, hasRun bool) (err
 	}
 	// Force covers a start that the engine completed after the driver that requested it had crashed.
 	_, err = d.getEngine().ContainerRemove(ctx, t.containerID, client.ContainerRemoveOptions{RemoveVolumes: len(kept) == 0, Force: true})
+	if !hasRun && ignoreNotFound(err) == nil {
+		d.removeAnonymousVolumes(ctx, t.anonymousVolumes)
+	}
 	if err != nil {
 		return ignoreNotFound(err)
 	}
@@ -118,9 +121,7 @@ func (d *Driver) removeContainer(ctx context.Context, t *task, hasRun bool) (err
 			"service", t.Service, "task", t.ID, "path", point.Destination, "volume", point.Name)
 	}
 	for _, point := range unneeded {
-		if _, err := d.getEngine().VolumeRemove(ctx, point.Name, client.VolumeRemoveOptions{}); ignoreNotFound(err) != nil {
-			d.config.Logger.Warn("cannot remove an anonymous volume", "task", t.ID, "volume", point.Name, "error", err)
-		}
+		d.removeAnonymousVolumes(ctx, []string{point.Name})
 	}
 	return nil
 }
@@ -132,12 +133,12 @@ func (d *Driver) partitionAnonymousVolumes(ctx context.Context, t *task) (kept, 
 	}
 	for _, point := range inspected.Container.Mounts {
 		requested := findMount(inspected.Container.HostConfig, point.Destination)
-		if point.Type != mount.TypeVolume || requested != nil && requested.Source != "" {
-			continue
-		}
 		var labels map[string]string
 		if requested != nil && requested.VolumeOptions != nil {
 			labels = requested.VolumeOptions.Labels
+		}
+		if point.Type != mount.TypeVolume || requested != nil && requested.Source != "" && labels[anonymousLabel] == "" {
+			continue
 		}
 		isImageVolume := labels[targetLabel] != "" || isUnlabeledImageVolume(&inspected.Container, point.Destination)
 		// The directory of a plugin's volume may be empty only because it is unmounted.

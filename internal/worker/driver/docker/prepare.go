@@ -153,6 +153,9 @@ func (d *Driver) createContainer(t *task, request driver.Task, image *localImage
 		return err
 	}
 	labelImageVolumes(&t.record, image, request.Spec.GetContainer().GetMounts(), options.HostConfig)
+	if err := d.createAnonymousVolumes(ctx, t, options.HostConfig); err != nil {
+		return err
+	}
 	encodedRecord, err := json.Marshal(&t.record)
 	if err != nil {
 		return err
@@ -173,9 +176,6 @@ func (d *Driver) createContainer(t *task, request driver.Task, image *localImage
 		if err := d.createRun(t); err != nil {
 			return err
 		}
-	}
-	if err := d.syncAnonymousVolumes(ctx, created.ID, request.Spec.GetContainer().GetMounts()); err != nil {
-		return err
 	}
 	for _, warning := range created.Warnings {
 		// The engine only warns if the kernel cannot enforce a limit.

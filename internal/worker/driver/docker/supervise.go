@@ -24,6 +24,8 @@ type task struct {
 	writableSources []string
 	// deviceVolumes is the result of listDeviceVolumes for a task that this driver has prepared.
 	deviceVolumes []string
+	// anonymousVolumes holds the names that createAnonymousVolumes has chosen for a task that this driver has prepared.
+	anonymousVolumes []string
 	// enginePorts is the result of listEnginePorts for an adopted container.
 	enginePorts []overlay.HostPort
 	// ctx ends when the container has exited, or at Close.

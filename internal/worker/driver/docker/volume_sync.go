@@ -1,18 +1,13 @@
 package docker
 
 import (
-	"context"
 	"errors"
 	"io/fs"
 	"os"
 	"path/filepath"
-	"slices"
 
 	"github.com/moby/moby/api/types/volume"
-	"github.com/moby/moby/client"
 	"golang.org/x/sys/unix"
-
-	"github.com/quorate/quorate/api"
 )
 
 // syncVolumeOptions writes the options of the new volume created to disk. The engine does not, and Docker 20.10 cannot start if a
@@ -35,26 +30,6 @@ func (d *Driver) syncVolumeOptions(created volume.Volume) {
 	if err != nil {
 		d.config.Logger.Warn("cannot sync the options of a new volume", "volume", created.Name, "error", err)
 	}
-}
-
-// syncAnonymousVolumes calls syncVolumeOptions for the volumes with options that the engine has named and created for the container with mounts.
-func (d *Driver) syncAnonymousVolumes(ctx context.Context, containerID string, mounts []*api.Mount) error {
-	hasOptions := func(specMount *api.Mount) bool {
-		return specMount.Source == "" && len(specMount.VolumeOptions) > 0 && !specMount.UsesPlugin()
-	}
-	if !slices.ContainsFunc(mounts, hasOptions) {
-		return nil
-	}
-	inspected, err := d.getEngine().ContainerInspect(ctx, containerID, client.ContainerInspectOptions{})
-	for _, point := range inspected.Container.Mounts {
-		if point.Driver != "local" {
-			continue
-		}
-		if existing, _ := d.findVolume(ctx, point.Name); existing != nil {
-			d.syncVolumeOptions(*existing)
-		}
-	}
-	return shortenEngineError(err)
 }
 
 // syncPath syncs the file at path, or its whole file system if includesFileSystem is set.

@@ -7,7 +7,6 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/moby/moby/api/types/container"
 	"github.com/moby/moby/api/types/volume"
 	"github.com/stretchr/testify/require"
 
@@ -56,9 +55,8 @@ func TestOptionsOfAnAnonymousVolumeAreSynced(t *testing.T) {
 	}
 	e.restartAgent()
 	e.configure(func() {
-		e.volumes["generated"] = volume.Volume{Driver: "local", Mountpoint: "/volumes/generated/_data", Options: map[string]string{"type": "tmpfs"}}
-		e.routes["GET /containers/{id}/json"] = func(*http.Request) (int, any) {
-			return http.StatusOK, container.InspectResponse{Mounts: []container.MountPoint{{Name: "generated", Driver: "local"}}}
+		e.routes["POST /volumes/create"] = func(*http.Request) (int, any) {
+			return http.StatusCreated, volume.Volume{Driver: "local", Mountpoint: "/volumes/generated/_data", Options: map[string]string{"type": "tmpfs"}}
 		}
 	})
 	require.NoError(t, e.Prepare(t.Context(), createTask(1, &api.Mount{Target: "/data", VolumeOptions: []*api.Label{{Key: "type", Value: "tmpfs"}}})))
