@@ -159,6 +159,10 @@ func (c *volumeUpdateCollector) examineWorker(o *observation) (hasFit bool) {
 			// Feature level 5 would apply it, even if a move has reserved its ID.
 			continue
 		}
+		if update.Marker == nil && update.RestoreId != 0 && c.Committed.IsBelowLevel6() && fleet.HasOverwrittenCopy(o.index) {
+			// The end of the inventory would delete the marker without which no later snapshot loads.
+			continue
+		}
 		subject := state.GetVolumeUpdateSubject(update)
 		if c.subjects[subject] {
 			continue

@@ -2,6 +2,7 @@ package witness
 
 import (
 	"bytes"
+	"encoding/binary"
 	"fmt"
 	"math"
 	"slices"
@@ -357,4 +358,37 @@ func TestMarkerWithACopyIDOfAMoveIsNotReportedAtLevel5(t *testing.T) {
 	}
 	require.Equal(t, []uint64{pastID, distantID}, reportCopyIDs())
 	require.Equal(t, []uint64{imminentID}, reportCopyIDs(), "no move can get that ID any more")
+}
+
+// Managers of release 0.5.0 have reported the marker.
+func TestEndOfAnInventoryWithACopyIDOfAMoveIsNotReportedAtLevel5(t *testing.T) {
+	for _, takesCopyID := range []bool{false, true} {
+		f := &storeFleet{scannedFleet: newScannedFleetAtLevel(t, 0, 5)}
+		f.chain.Restore()
+		f.chain.Apply(&api.Operation{Kind: &api.Operation_FinishRestore{FinishRestore: &api.FinishRestore{}}})
+		for index := range 3 {
+			f.joinWorker(fmt.Sprint("north-", index), createStoreKey())
+		}
+		f.runReports(0, 1)
+		f.runReports(0, 1)
+		restoreID := f.getAssignment(2).RestoreId
+		for index := range 2 {
+			f.sendUpdates(index, &statepb.VolumeUpdate{RestoreId: restoreID})
+		}
+		f.runReports(0, 1)
+		f.startWriter(api.MountScope_MOUNT_SCOPE_LOCAL)
+		f.deployService("db", "", &api.Mount{Source: "data", Target: "/data", Scope: api.MountScope_MOUNT_SCOPE_LOCAL})
+		f.chain.Apply(&api.Operation{Kind: &api.Operation_MoveVolume{MoveVolume: &api.MoveVolume{Volume: "data", Instance: 1, Worker: "north-1"}}})
+		moved := f.getAssignment(0).Moves[0].Copies[0].Marker
+
+		id, report := lo.Ternary(takesCopyID, moved.CopyId, 7), f.createReport()
+		report.VolumeUpdates = []*statepb.VolumeUpdate{{
+			WorkerIndex: 2, StoreKeyPrefix: binary.BigEndian.Uint64(f.storeKeys[2]), RestoreId: restoreID, CopyId: id,
+			Marker: &statepb.CopyMarker{CopyId: id, Version: 1, IsActive: true, Volumes: moved.Volumes},
+		}}
+		f.chain.Execute(state.Block{Reports: []state.Report{{Signer: 0, Body: report}, {Signer: 1, Body: report}}})
+		f.sendUpdates(2, &statepb.VolumeUpdate{RestoreId: restoreID, MarkerCount: 1})
+		f.runReports(0, 1)
+		require.Equal(t, takesCopyID, f.getAssignment(2).RestoreId != 0, "whether the inventory continues")
+	}
 }

@@ -125,6 +125,13 @@ func TestSnapshotOfLevel5LoadsAfterAMarkerHasTakenTheCopyIDOfAMove(t *testing.T)
 	require.Nil(t, matched.MatchOverwrittenCopies(certificate.Hash{1}), "an uncertified root")
 }
 
+func TestOnlyTheFaultyWorkerHasAnOverwrittenCopy(t *testing.T) {
+	s := newOverwrittenCopySimulation(t)
+	for index, w := range s.fleet.store.Workers.Ascend(0) {
+		require.Equal(t, w.Name == faultyWorkerName, s.fleet.store.HasOverwrittenCopy(index), w.Name)
+	}
+}
+
 func TestRaiseToLevel6DiscardsACopyThatAMoveHasOverwritten(t *testing.T) {
 	s := newOverwrittenCopySimulation(t)
 	s.runBlock(func(o *Orchestrator) { o.RaiseFeatureLevel(6) })

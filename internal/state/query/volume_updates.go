@@ -26,5 +26,8 @@ func (q *Reader) RequiresStoreAgent(index uint32) bool {
 	return w != nil && w.StoreStatus != nil && w.Spec.GetArchitecture() != ""
 }
 
+// HasOverwrittenCopy is store.Store.HasOverwrittenCopy. The worker with index must have a store.
+func (q *Reader) HasOverwrittenCopy(index uint32) bool { return q.store.HasOverwrittenCopy(index) }
+
 // MayMoveUseCopyID is store.Store.MayMoveUseCopyID.
 func (q *Reader) MayMoveUseCopyID(id uint64) bool { return q.store.MayMoveUseCopyID(id) }

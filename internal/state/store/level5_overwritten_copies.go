@@ -71,6 +71,18 @@ func (st *Store) indexOverwrittenCopy(record *statepb.CopyRecord) {
 	}
 }
 
+// HasOverwrittenCopy reports whether the store of the worker with index has the order of a copy that a move has overwritten, or
+// will overwrite. MatchOverwrittenCopies then needs that store's reported markers.
+func (st *Store) HasOverwrittenCopy(index uint32) bool {
+	vs := st.Catalog.GetStore(st.Workers.Get(index).StoreID)
+	for id := range vs.listOrders(queuesByPriority[:]...) {
+		if current := st.Catalog.GetCopy(id); current == nil || current.StoreId != vs.Id || st.IsCopyIDReserved(id) {
+			return true
+		}
+	}
+	return false
+}
+
 // DiscardOverwrittenCopies derives the indexes of the copies again, as the load of a snapshot does. It follows the raise to feature level 6.
 func (st *Store) DiscardOverwrittenCopies() {
 	c := &st.Catalog
