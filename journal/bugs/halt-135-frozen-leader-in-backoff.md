@@ -16,7 +16,7 @@ Found by an independent tester of the core (a model). The fix of [HALT-17](halt-
 | only the ping interval | 6.2, 8.2 | median 168 s, 1 of 8 failed | median 85 s |
 | release 0.5.0 | 6.8, 7.8 | | |
 
-The gaps are from the tester's script on real processes. The other columns are eight runs each in virtual time, where small commands at 8 and 12 KiB/s and large ones at 32 KiB/s showed no clear difference either.
+The gaps are from the tester's script on real processes. Fifteen more runs with the fix had gaps of 2.9 to 9.5 s. The other columns are eight runs each in virtual time, where small commands at 8 and 12 KiB/s and large ones at 32 KiB/s showed no clear difference either.
 
 **Test.** `TestFrozenLeaderIsDetectedEarlyDuringABackoff`.
 

@@ -64,6 +64,18 @@ For loss, each figure is the longest commit gap in seconds of one run of `quorat
 
 The last row may be the best, but these runs cannot tell it from the backoff alone, and the cap needs Linux 6.15. Commit f2e10f1d has that code, and the next one reverts it.
 
+**A sudden queue.** An independent tester (a model) found that commits also pause when other traffic suddenly queues for 1.2 s in each uplink of 10 Mbit/s, in release 0.5.0 too ([HALT-135](halt-135-frozen-leader-in-backoff.md)).
+TCP's retransmission timeout passes 1.5 s before the first acknowledgement returns, which ends the streams, and their handshakes need several round trips of 2.4 s. Commit cb9446ad ended a stream only at a timeout
+of 3 s and six round trips. These are 15 runs each of the tester's script, with both builds side by side on a busy machine.
+
+| build | shortest, median and longest gap | runs above 10 s |
+| --- | --- | --- |
+| unchanged | 6.0, 10.7, 18.5 s | 8 |
+| cb9446ad | 5.5, 10.0, 12.8 s | 7, and one of 10.0 s |
+
+That removes the longest gaps, but two or three leaders still time out before the backoff begins, and each view change takes a round trip or more. It also delays the recovery from a real outage by up to 1.6 s,
+and was not measured under loss, so the next commit reverts it. A better rule would end the old stream only once a new connection has succeeded.
+
 **What remains.** The queue that forms before the backoff begins takes 15 to 30 s to drain at 8 KiB/s. A large block or a catch-up that fills an uplink for over 6 s ends its streams, and their handshakes
 can then keep it full. At 30% loss, the median command takes 15 to 27 s, and commits can still pause for over 10 s. That has no test, and nothing was tried for one [gap of 3.3 s](../order-pacing.md).
 A sudden rise of the round trip by about 500 ms counts as congestion for 32 probes.
