@@ -29,6 +29,10 @@ and `TestAgentReadsTheEngineCacheWhileTheLogServerIsDown` now checks the first f
 Each task with a log server costs one process, with about 7 MB of private memory. A collector that is stopped blocks its task after about 1 MB of output. The timestamps are those of the collector. A kill of the collector, or a power loss, marks a gap, at which
 lines can also repeat. An agent that returns to release 0.5.0 copies the lines of a running collector a second time.
 
+An independent tester of this fix (a model) found two regressions before any release. A disk that was full for 4 s ended every collector. The output now waits in memory, up to 16 MiB, above which a gap replaces its older half
+(`TestOutputWaitsInMemoryWhileTheLogIsNotWritable`). After a return to 0.5.0 and a second upgrade, the agent copied beside the collector, because the record had lost its flag. The collector's own file now decides
+(`TestRunningCollectorOwnsTheLogWhateverTheRecordSays`).
+
 **What remains.** The attachment ends with the engine. After a live restore, or a kill of the collector, the rest of that container's output comes from the cache, with both earlier faults: it lacks the lines of an outage, and an agent
 that cannot read its files loses the unread lines if the server is down for 2 minutes after the exit. `TestOutputOfAnOutageOfTheLogServerAfterALiveRestoreIsKept` and `TestOutputOutlastsALongOutageOfTheLogServer` are expected to fail.
 

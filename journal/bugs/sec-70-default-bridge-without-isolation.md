@@ -33,3 +33,6 @@ Refusing all tasks beside an older bridge would have been simpler, but would end
 
 Every worker without service networks now gets the routing rule. An agent that cannot isolate sends two more requests for each task, and one that can lists the machine's links. With live restore, the former runs no new task if it does not see the engine's process, or if the engine
 has restored containers and its configuration file has changed since or is unreadable.
+
+An independent tester of this fix (a model) found that such an agent refused all tasks after a mere reload of the engine. The start time of the process was up to 1 s late, so a new bridge counted as older. It now comes from
+the kernel's boot clock (`TestStartTimeOfAProcessIsWithinOneTick`). The agent also remembers a firewall for as long as the engine's process lasts (`TestFirewallOfAnEngineInstanceIsCheckedOnce`).

@@ -10,18 +10,32 @@ import (
 	"path/filepath"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/moby/moby/api/types/network"
 	"github.com/moby/moby/client"
 	"github.com/spf13/pflag"
+	"golang.org/x/sys/unix"
 )
 
 const defaultEngineConfigPath = "/etc/docker/daemon.json"
 
+// firewallInstance holds the engine instance for which checkEngineFirewall has last succeeded.
+var firewallInstance atomic.Value
+
 // checkEngineFirewall fails unless the engine is known to manage firewall rules. Its API has no such field, but --iptables=false turns off the
 // masquerading of the default bridge. The engine creates that bridge at each start, unless live restore has kept a container running.
-func (d *Driver) checkEngineFirewall(ctx context.Context, engineInstance string) error {
+func (d *Driver) checkEngineFirewall(ctx context.Context, engineInstance string) (err error) {
+	// A reload does not change the setting, so a later edit of the configuration file does not matter.
+	if engineInstance != "" && firewallInstance.Load() == engineInstance {
+		return nil
+	}
+	defer func() {
+		if err == nil {
+			firewallInstance.Store(engineInstance)
+		}
+	}()
 	bridge, err := d.getEngine().NetworkInspect(ctx, network.NetworkBridge, client.NetworkInspectOptions{})
 	if ignoreNotFound(err) != nil {
 		return err
@@ -75,9 +89,12 @@ func (d *Driver) readStartTime(pid int) (time.Time, error) {
 	if err != nil {
 		return time.Time{}, err
 	}
-	seconds, err := stat.StartTime()
-	// The kernel rounds the time of the boot down to a second.
-	return time.UnixMilli(int64(seconds * 1000)).Add(time.Second), err
+	// The boot time in /proc/stat has only whole seconds, and the engine creates its bridge sooner than that.
+	var uptime unix.Timespec
+	err = unix.ClockGettime(unix.CLOCK_BOOTTIME, &uptime)
+	// The kernel rounds the start down to a tick.
+	const tick = 10 * time.Millisecond
+	return time.Now().Add(time.Duration(stat.Starttime+1)*tick - time.Duration(uptime.Nano())), err
 }
 
 func readUnchangedJSON(path string, startedAt time.Time, value any) error {

@@ -2,6 +2,7 @@ package docker
 
 import (
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strconv"
 	"strings"
@@ -31,7 +32,6 @@ func TestFirewallOfARestoredEngineFollowsItsSettings(t *testing.T) {
 			directory := filepath.Join(d.config.procDirectory, strconv.Itoa(os.Getpid()))
 			configPath := filepath.Join(directory, "root", lo.Ternary(strings.Contains(test.arguments, "other"), "other.json", defaultEngineConfigPath))
 			require.NoError(t, os.MkdirAll(filepath.Dir(configPath), 0o700))
-			require.NoError(t, os.Symlink("/proc/stat", filepath.Join(d.config.procDirectory, "stat")))
 			require.NoError(t, os.Symlink("/proc/self/stat", filepath.Join(directory, "stat")))
 			require.NoError(t, os.WriteFile(filepath.Join(directory, "cmdline"), []byte(strings.ReplaceAll("dockerd "+test.arguments+" ", " ", "\x00")), 0o600))
 			getTime := func(isAfterStart bool) time.Time {
@@ -48,4 +48,23 @@ func TestFirewallOfARestoredEngineFollowsItsSettings(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestStartTimeOfAProcessIsWithinOneTick(t *testing.T) {
+	command, earliest := exec.CommandContext(t.Context(), "true"), time.Now()
+	require.NoError(t, command.Start())
+	latest := time.Now()
+	startedAt := lo.Must((&Driver{config: Config{procDirectory: "/proc"}}).readStartTime(command.Process.Pid))
+	readDuration := time.Since(latest)
+	require.NoError(t, command.Wait())
+	require.WithinRange(t, startedAt, earliest, latest.Add(10*time.Millisecond+readDuration))
+}
+
+func TestFirewallOfAnEngineInstanceIsCheckedOnce(t *testing.T) {
+	t.Cleanup(func() { firewallInstance.Store("") })
+	e := newFakeEngine(t)
+	require.NoError(t, e.checkEngineFirewall(t.Context(), "1/1"))
+	e.configure(func() { e.info.LiveRestoreEnabled = true })
+	require.NoError(t, e.checkEngineFirewall(t.Context(), "1/1"))
+	require.ErrorContains(t, e.checkEngineFirewall(t.Context(), "1/2"), "does not see its process")
 }

@@ -94,7 +94,6 @@ func newFakeEngine(t *testing.T) *fakeEngine {
 	}
 	e.setBootID("first boot")
 	e.setStartTime(1)
-	require.NoError(t, os.WriteFile(filepath.Join(e.config.procDirectory, "stat"), []byte("btime 1\n"), 0o600))
 	e.addRoutes()
 	server := &http.Server{Handler: e.createHandler()}
 	go server.Serve(lo.Must(net.Listen("unix", socketDirectory+"/socket"))) //nolint:errcheck // It ends with the server.

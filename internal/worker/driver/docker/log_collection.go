@@ -48,10 +48,8 @@ func (d *Driver) startCollector(ctx context.Context, t *task) error {
 }
 
 // checkCollector reports whether a collector has written the output of t so far. Otherwise it sets t.output.collected, whose mutex is held.
+// The state file alone decides, because an agent of release 0.5.0 drops HasLogServer from the record.
 func (d *Driver) checkCollector(ctx context.Context, t *task, hasExited bool) (isCollected bool, err error) {
-	if !t.HasLogServer {
-		return false, nil
-	}
 	var end *logcollector.End
 	// The engine ends the stream 2 s after the exit, unless it has missed that exit.
 	waitCtx, cancel := context.WithTimeout(ctx, slowRequestTimeout)
@@ -80,8 +78,8 @@ func (d *Driver) checkCollector(ctx context.Context, t *task, hasExited bool) (i
 	return err == nil && !finishedAt.After(end.Time), nil
 }
 
-// endAbortedCollection follows a kill of the collector, or an error of its writes. The engine stamps each line at a slightly different
-// time, so the log has a gap there.
+// endAbortedCollection follows a kill of the collector. The engine has stamped each line at another time,
+// so the log has a gap there. The copy resumes early, because a repeated line is better than a lost one.
 func (d *Driver) endAbortedCollection(t *task) (end logcollector.End, _ error) {
 	file, err := d.openLog(t)
 	if err != nil {
@@ -90,7 +88,8 @@ func (d *Driver) endAbortedCollection(t *task) (end logcollector.End, _ error) {
 	defer file.Close()
 	last, err := d.truncateToLastLine(t, file)
 	if err == nil && last.lineCount > 0 {
-		end.Time, _ = time.Parse(engineTimestampLayout, last.timestamp)
+		lastAt, _ := time.Parse(engineTimestampLayout, last.timestamp)
+		end.Time = lastAt.Add(-streamSkew)
 		_, err = file.WriteString(tasklog.GapLine + "\n")
 	}
 	if err == nil {

@@ -18,6 +18,8 @@ import (
 	"time"
 
 	"github.com/moby/moby/api/pkg/stdcopy"
+
+	"github.com/quorate/quorate/internal/worker/driver/logstore"
 )
 
 // The last argument of a collector says whether the container has a terminal.
@@ -28,6 +30,8 @@ const (
 	// removalPollInterval is the time between the checks that the state file exists. The engine does not end the stream of a container
 	// that is removed before its start.
 	removalPollInterval = 5 * time.Second
+	// writeRetryInterval is the time between the writes to a full disk while no output arrives.
+	writeRetryInterval = 500 * time.Millisecond
 )
 
 func init() {
@@ -36,10 +40,8 @@ func init() {
 	}
 	state := os.NewFile(stateDescriptor, "state")
 	go exitAfterRemoval(state)
-	// os.Exit would run the exit hooks of the race detector and of coverage. After an error, the state file has no End.
-	if collectOutput(os.NewFile(engineDescriptor, "engine"), os.NewFile(logDescriptor, "log"), state, os.Args[len(os.Args)-1] == "true") != nil {
-		syscall.Exit(1)
-	}
+	collectOutput(os.NewFile(engineDescriptor, "engine"), os.NewFile(logDescriptor, "log"), state, os.Args[len(os.Args)-1] == "true")
+	// os.Exit would run the exit hooks of the race detector and of coverage.
 	syscall.Exit(0)
 }
 
@@ -81,22 +83,37 @@ func exitAfterRemoval(state *os.File) {
 	}
 }
 
-func collectOutput(engine io.Reader, log, state *os.File, hasTerminal bool) error {
-	writer := &lineWriter{log: log}
-	// A stream ends with an error if the engine is killed. It is complete up to there.
-	if hasTerminal {
-		_, _ = io.Copy(writer.getStream(0), engine)
-	} else {
-		_, _ = stdcopy.StdCopy(writer.getStream(0), writer.getStream(1), engine)
+// collectOutput returns once log has all output, and state the End.
+func collectOutput(engine io.Reader, log, state *os.File, hasTerminal bool) {
+	writer, ended := &lineWriter{log: log}, make(chan time.Time)
+	go func() {
+		// A stream ends with an error if the engine is killed. It is complete up to there.
+		if hasTerminal {
+			_, _ = io.Copy(writer.getStream(0), engine)
+		} else {
+			_, _ = stdcopy.StdCopy(writer.getStream(0), writer.getStream(1), engine)
+		}
+		writer.endLines()
+		ended <- time.Now()
+	}()
+	var endedAt time.Time
+	for retries := time.Tick(writeRetryInterval); ; {
+		select {
+		case endedAt = <-ended:
+		case <-retries:
+		}
+		if writer.flushPending() && !endedAt.IsZero() && writeEnd(log, state, endedAt) == nil {
+			return
+		}
 	}
-	end := End{Time: time.Now()}
-	err := writer.finishLog()
+}
+
+func writeEnd(log, state *os.File, endedAt time.Time) error {
+	// The log is complete without the trim.
+	_ = logstore.TrimTimestamped(log)
+	size, err := log.Seek(0, io.SeekEnd)
 	if err == nil {
-		end.LogSize, err = log.Seek(0, io.SeekEnd)
+		_, err = state.WriteAt(End{Time: endedAt, LogSize: size}.Encode(), 0)
 	}
-	if err != nil {
-		return err
-	}
-	_, err = state.Write(end.Encode())
 	return err
 }

@@ -3,6 +3,7 @@ package logcollector
 import (
 	"bytes"
 	"encoding/binary"
+	"io"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -12,6 +13,7 @@ import (
 	"github.com/samber/lo"
 	"github.com/stretchr/testify/require"
 
+	"github.com/quorate/quorate/internal/wire/tasklog"
 	"github.com/quorate/quorate/internal/worker/driver"
 	"github.com/quorate/quorate/internal/worker/driver/logstore"
 )
@@ -26,7 +28,7 @@ func collectFrames(t *testing.T, frames ...string) string {
 	log, state := lo.Must(os.Create(store.Claim(driver.Identity{Service: "web", ID: 1}))), lo.Must(os.Create(filepath.Join(t.TempDir(), "state")))
 	defer log.Close()
 	defer state.Close()
-	require.NoError(t, collectOutput(bytes.NewReader(stream), log, state, false))
+	collectOutput(bytes.NewReader(stream), log, state, false)
 	content, _ := lo.Must2(store.Read("web", 1, 0, 8*logstore.MaxLogBytes))
 	end, isRunning := lo.Must2(ReadState(state.Name()))
 	require.False(t, isRunning)
@@ -53,4 +55,23 @@ func TestLogKeepsTheNewestOutput(t *testing.T) {
 	log := collectFrames(t, append(lo.RepeatBy(3*logstore.MaxLogBytes/len(line), func(int) string { return "1" + line }), "1last\n")...)
 	require.InDelta(t, logstore.MaxLogBytes/len(line), strings.Count(log, "\n"), 2)
 	require.True(t, strings.HasSuffix(log, ">last\n"))
+}
+
+func TestOutputWaitsInMemoryWhileTheLogIsNotWritable(t *testing.T) {
+	line := strings.Repeat("x", 1<<20) + "\n"
+	for lineCount, hasGap := range map[int]bool{1: false, maxPendingBytes/len(line) + 1: true} {
+		log := lo.Must(os.Create(filepath.Join(t.TempDir(), "log")))
+		readOnly := lo.Must(os.Open(log.Name()))
+		writer := &lineWriter{log: readOnly}
+		lo.Must(io.WriteString(writer.getStream(0), "first\n"+strings.Repeat(line, lineCount)+"last\n"))
+		require.False(t, writer.flushPending())
+		require.LessOrEqual(t, len(writer.pending), maxPendingBytes)
+		require.Equal(t, hasGap, bytes.HasPrefix(writer.pending, []byte(tasklog.GapLine+"\n2")))
+		writer.log = log
+		require.True(t, writer.flushPending())
+		content := string(lo.Must(os.ReadFile(log.Name())))
+		require.Equal(t, !hasGap, strings.Contains(content, "Z first\n"))
+		require.True(t, strings.HasSuffix(content, "Z last\n"))
+		_, _ = log.Close(), readOnly.Close()
+	}
 }

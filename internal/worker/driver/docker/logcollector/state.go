@@ -25,7 +25,7 @@ func (e End) Encode() []byte {
 	return encoded
 }
 
-// ReadState returns a nil end while the collector of the file at path runs, and if it was killed or could not write.
+// ReadState returns a nil end while the collector of the file at path runs, and if it was killed.
 func ReadState(path string) (end *End, isRunning bool, _ error) {
 	state, err := os.Open(path)
 	if err != nil {
