@@ -1,82 +1,68 @@
-# Running every tester's reproduction on level 5
+# Running every tester's reproduction on level 6
 
-Independent testers (models) wrote 256 scripts for the bugs of releases 0.2.0 to 0.4.0. Each runs the real programs in namespaces of its own, and exits with 1 while its bug
-exists, 0 without it, and 2 if its setup fails. The scripts are not in the repository. A tester (a model) ran them on ec8d16c5, about 13 at a time, on a shared machine with 32 cores and a load
-average of 100 to 420. The engine was Docker 20.10.24. Unless a row says otherwise, a result is one run, so a race can have been missed.
+Independent testers (models) wrote scripts for the bugs of releases 0.2.0 to 0.5.0. Each runs the real programs in namespaces of its own, and exits with 1 while its bug exists, 0 without it, and 2 if its setup fails.
+The scripts are not in the repository. 333 of them ran on a build of level 6, on a busy machine with 32 cores and Docker 20.10.24. A second reader (a model) then examined each that had not exited with 0, and ran the adapted ones on d83aa225
+unless the text says otherwise. A result is one or two runs, so a race can have been missed.
 
 | Result of the unchanged script | Count |
 | --- | ---: |
-| Exit code 0 | 218 |
-| Exit code 0 when repeated | 5 |
-| A new bug, now fixed | 2 |
-| Exit code 0 after an adaptation | 16 |
-| An open bug or a documented limit | 12 |
-| Not run | 3 |
+| Exit code 0 | 294 |
+| Exit code 0 once its images were built | 7 |
+| A bug that has been fixed since | 4 |
+| Exit code 0 after an adaptation | 17 |
+| An open bug or a documented limit | 7 |
+| Not run, or not examined here | 4 |
 
-No script showed lost data or two writers of a volume. The 91 scripts for lost data and the other worst bugs ran again on f0479d3e, with their adaptations, and all exited with 0.
-`scripts/reproduce` gave its one expected failure, TOOL-8.
+No script showed a new bug. A variant that the reader wrote did: [LOSS-113](bugs/loss-113-successor-drops-image-volume.md).
+The run omitted the random histories, and a few scripts of outages and of documented limits.
 
-## The new bug
-
-`networks/kernel-wireguard-loses-endpoints` failed in its setup, because the router's table did not load on Linux 6.1: [NET-79](bugs/net-79-map-used-as-set.md). `networks/kernel-wireguard-pair-stays-apart` needs the
-same table, but its first run ended earlier, when the emulated engine timed out. Both pass with the fix, and with a guest that retries the start of its engine.
-
-## Open bugs and documented limits
+## Bugs and limits
 
 | Script | Result |
 | --- | --- |
-| `outages/degraded-links` | [HALT-17](bugs/halt-17-slow-and-lossy-links.md). At 30% loss, 42 of 45 commands applied, the slowest after 14.6 s. The control passed. |
+| `limits/high-priority-waits-for-sweep`, `orchestration/preemption-stops-unnecessary-victims`, `orchestration/larger-container-preempts-nothing`, `orchestration/rebooted-region-gets-no-replicas-back` | TASK-205, TASK-206, TASK-208 and TASK-210. All four exit with 0 on 310659ae. |
+| `contracts/log-cache-ignores-limits` | [TASK-215](bugs/task-215-log-cache-ignores-limits.md). |
+| `networks/new-client-misses-stopped-agent` | [NET-98](bugs/net-98-new-client-misses-stopped-agent.md). |
+| `operator/port-handover-is-silent` | [CLIENT-75](bugs/client-75-port-handover-is-silent.md). |
 | `operator/engine-reports-no-network-traffic` | [NET-39](bugs/net-39-names-differ-from-docker.md). |
-| `operations/level1-raise-reruns-job` | [TOOL-8](bugs/tool-8-level-1-completions.md). The raise is refused, and names the job. |
-| `history/known-rejoin-tie` | The limit of [HALT-9](bugs/halt-9-rejoin-tie.md); see below. |
-| `leads/known-12-eviction-after-outage` | In 1 of 9 outages, the second block after the outage evicted four workers that had returned. That matches the remainder of [TASK-7](bugs/task-7-eviction-after-outage.md), but the time of that block's proposal was not recorded. |
+| `operations/level1-raise-reruns-job` | [TOOL-8](bugs/tool-8-level-1-completions.md). From 0.1.0, 310659ae refuses the raise, and names the job. |
 | `leads/known-9-command-applies-past-deadline` | [CLIENT-13](bugs/client-13-late-command.md), which is inherent. |
 | `leads/known-21-verify-accepts-moved-events` | [CLIENT-19](bugs/client-19-moved-events.md), which is inherent. |
-| `outages/outage-stops-restarts` | By default nothing restarts without a quorum. With `--offline-restart process` the crashed and unhealthy tasks did. None does after a reboot, as [Services](../docs/services.md#outages-of-a-region) says. |
-| `leads/known-22-late-failure-exits-zero` | A service that is no job can fail after its [wait](../docs/cli.md) has ended. |
-| `leads/known-22-job-wait-fails-before-retry` | A job's wait ends 12 s after its first failure, unless it has `--restart-max-attempts`. |
-| `access/known-17-restore` | A [restore](../docs/operations.md#restore) returns to the backup's operators. |
-| `access/known-18-occupied-ports` | The first service that publishes a port holds it. |
-
-**The rejoin.** That script deletes one manager's journal, lets another equivocate for 3 s, and restarts the latter with the honest program, up to 20 times. Commits stopped in 6 of 11 runs, and in 1 of 5 on
-release 0.4.0. Of the runs that were simultaneous, 1 of 3 failed on each. The control passed. None of the six failures that were examined was a tie: two managers were rejoining.
-The faulty program signs skip votes that its journal lacks. A peer shows it one at its next start, and the check of [HALT-10](bugs/halt-10-rolled-back-image.md) then makes it rejoin too.
-A build that printed those signatures showed such a skip vote in all 8 cases. This is a faulty manager beside a lost journal, which [needs a salvage](../docs/security.md#limits).
+| `engines/containerd-store-disk-is-not-watched`, `engines/containerd-store-stalled-pull`, `engines/containerd-store-queued-pull` | Not run, because they need Docker 29. [TASK-88](bugs/task-88-containerd-image-store.md) has Go tests. |
+| `history/trunk-cuts-evict-healthy-worker` | Its setup failed, because the worker did not use all four concentrators. Not examined here. |
 
 ## Adapted scripts
 
-Only the tester who adapted these has checked that they are as strict as before.
+The adaptations for level 5 had had no second reader, and their copies were lost. The reader wrote these from the originals, and all exit with 0. Each keeps its trigger and its bound, unless the verdict says otherwise.
+None was run on a release that has its bug, because most need the store or a raise to level 6.
 
-| Script | Why it failed | Adaptation |
-| --- | --- | --- |
-| `containers/rename-back-uses-stale-volume` | It copied the engine's volume by hand. | It uses `volume move`. |
-| `containers/moved-then-wiped-directory` | Its `service move` failed. | The agent keeps its store, and needs no move. |
-| `containers/unconfirmed-start-is-not-pinned` | The task did not start after its engine had been paused. | A silent registry delays the start instead. |
-| `leads/prune-reruns-completed-job` | It read the engine's volume directory. | It reads the store. |
-| `leads/level2-backup-loses-volume` | A restored cluster starts no task with a volume until `restore finish`. | It raises to level 5, and runs that command. It also passes from 0.4.0. |
-| `leads/outage-expires-stop-wait` | It counted 2 s of its own CLI calls as an overlap. | It looks for the old process first, and allows no overlap. |
-| `operations/raise-narrows-prefix-silently` | The raise to level 3 is refused. | It raises to level 5. |
-| `operations/upgrade-host-port-outage` | The network of a container of 0.2.0 is no longer converted, as the changelog says. | It upgrades from 0.4.0. |
-| `orchestration/raise-makes-snapshots-diverge` | Its worker did not go down, because an agent can now reach a manager through another. | That worker runs 0.4.0, and the raise goes to level 5. |
-| `stalls/per-slot-volumes-stop-commits` | The stack of 110 services is rejected. | It deploys 12, the largest accepted size that it tried, and the whole stack at level 4. The longest gaps were 4.4 and 4.1 s, of which 0.6 and 1.2 s were CPU time. |
-| `stalls/forced-removal-stops-commits` | 30,000 replicas of one local volume are rejected. | The volumes are shared, or the level is 4: gaps of 1.4 and 2.9 s. |
-| `engines/image-platform-is-ignored` | Only the engine pretended to have another architecture. | The agent is built to state it too. |
-| `outages/execution-panic` | The line at which it injects a panic has changed. | It uses the new line. Both triggers pass. |
-| `reports/braces-in-default-corrupt-value`, `reports/stack-config-output-loses-dollar-signs` | A dry run hides values. | They pass `--show-values`. |
-| `access/known-17-log-grant` | An internal type has changed. | It uses the new type. |
+| Script | Why it failed | Adaptation | Verdict |
+| --- | --- | --- | --- |
+| `containers/rename-back-uses-stale-volume` | It copied the engine's volume by hand. | It uses `volume move`, and requires an outdated copy on the first worker. | As strict. The task had all 20 records. |
+| `containers/moved-then-wiped-directory` | Its `service move` was rejected, probably by [TASK-229](bugs/task-229-move-to-new-worker-is-rejected.md), and it read the engine's directory. | It runs once with the old store and no move, and once with a new store and the move. | Stricter. Both need two starts, no overlap and at most one container. |
+| `containers/unconfirmed-start-is-not-pinned` | No task starts after the pause of its engine. | A silent registry delays the start. | As strict. It requires an assigned task without a container at the partition. |
+| `containers/documented-move-is-refused` | It followed the steps of level 4. | It uses `node drain --move-volumes`. | Stricter. It counts the records. |
+| `leads/prune-reruns-completed-job` | It read the engine's directory. | It reads the store. | As strict. |
+| `leads/level2-backup-loses-volume` | It raised to level 3, and took the holder for a task. | It restarts all nodes together, raises to level 6, and runs `restore finish`. | As strict, from 0.2.0 and from 0.4.0. |
+| `orchestration/raise-makes-snapshots-diverge` | Its worker reached a third manager through another. | That worker runs 0.4.0, and the raise goes to level 6. | As strict. The state still had the container task at the raise. |
+| `operations/upgrade-forgets-own-pulls`, `operations/raise-narrows-prefix-silently` | They got 0.4.0 in place of 0.2.0. | They upgrade from 0.2.0, all nodes together, to level 6. | As strict. |
+| `operations/upgrade-host-port-outage` | The same. | It upgrades from 0.4.0. The port was down for 0.3 s on each worker. | Weaker. From 0.2.0 the port is not served after the upgrade (310659ae), as [the manual](../docs/operations.md#from-earlier-releases) says. |
+| `stalls/per-slot-volumes-stop-commits` | The stack of 110 services is rejected, and so are 25 (310659ae). | It deploys 13, and the whole stack at level 4. The longest gaps were 0.5 and 1.4 s. | As strict at level 4. The sizes from 14 to 24 were not tried. |
+| `stalls/forced-removal-stops-commits` | 30,000 replicas of one local volume are rejected. | The volumes are shared, or the level is 4: gaps of 0.4 and 1.0 s. | As strict at level 4. |
+| `engines/image-platform-is-ignored` | Only the engine pretended to have another architecture. | The agent is built to state it too. | As strict, but that agent is a patched build. |
+| `networks/kernel-wireguard-loses-endpoints` | QEMU was not installed. | The guest also retries the start of its engine, and has longer to join. | As strict. `networks/kernel-wireguard-pair-stays-apart` passed too. |
+| `contracts/prometheus-guide-scrapes-worker-port` | It embeds the guide's rules from before [CLIENT-82](bugs/client-82-guide-scrapes-worker-port.md). | It has the current rules. | As strict. |
+| `operator/architecture-constraint-is-rejected` | It started no worker, which the build of its images needs. | It starts one. | As strict. |
+| `access/known-17-log-grant` | An internal type has changed. | It uses the new type. | As strict. The grant is refused because another key presents it. |
 
-**Five scripts passed without testing anything.** `containers/global-rename-two-writers`, `containers/rename-after-other-mounter-two-writers`, `containers/engine-restart-during-starts` and
-`leads/renamed-container-two-writers` looked for a second writer's marker in the engine's volume directory, which no longer has the data. `containers/documented-move-is-refused` followed the
-steps of level 4, and did not count the records. The first four now require the data in the store, and the fifth uses `node drain --move-volumes`. All five pass.
-For a moment after a new worker is `ready`, the cluster lacks its store, and rejects a move to it, so two scripts wait first.
+**Five scripts exit with 0 without seeing the data.** `containers/global-rename-two-writers`, `containers/rename-after-other-mounter-two-writers`, `containers/engine-restart-during-starts`, `leads/renamed-container-two-writers` and
+`leads/unknown-mount-option-is-writable` look for a file in the engine's volume directory, which no longer has the data. They are among the 294. Their adapted copies read the store, fail their setup if it lacks the data, and pass.
 
-## Repeated and omitted scripts
+`leads/outage-expires-stop-wait` also passes if it allows no overlap. The two scripts in `reports/` that read a dry run pass with the values shown. `outages/execution-panic` passes unchanged, with both triggers.
 
-| Script | Reason |
-| --- | --- |
-| `clients/concurrent-stack-deploys-mix-files`, `clients/concurrent-operator-updates-drop-bounds` | They exceeded their 170 s at a load average of about 400, and took 90 s when repeated. |
-| `leads/known-4-stale-lease-report-stops-tasks` | The lab had not been built. |
-| `operator/architecture-constraint-is-rejected`, `operator/dry-run-prints-environment-values` | Their images had not been built. |
-| `engines/containerd-store-disk-is-not-watched`, `engines/containerd-store-stalled-pull`, `engines/containerd-store-queued-pull` | Not run. They need Docker 29, and a module that it depends on was unavailable. [TASK-88](bugs/task-88-containerd-image-store.md) has Go tests. |
+## The run on level 5
 
-A reviewer's two patches with Go tests for release 0.3.0 were not applied.
+A tester (a model) ran 256 scripts on ec8d16c5, and 223 exited with 0 unchanged. That run found [NET-79](bugs/net-79-map-used-as-set.md), TASK-229 and [HALT-127](bugs/halt-127-large-stack-of-volumes.md).
+
+It also found [HALT-124](bugs/halt-124-two-managers-rejoin.md). `history/known-rejoin-tie` deletes one manager's journal, lets another equivocate for 3 s, and restarts the latter with the honest program, up to 20 times.
+Commits stopped in 6 of 11 runs, and in 1 of 5 on release 0.4.0. In all the failures that were examined, two managers were rejoining. The script passed on level 6, but that build had the fix that has since been undone.
