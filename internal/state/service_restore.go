@@ -12,10 +12,16 @@ import (
 )
 
 // isNewestRevisionProven reports whether every replica of service is ready with its newest revision, or whether the update to that
-// has reached all replicas and made one ready. The target of a rollback has succeeded before.
+// has reached all replicas and made one ready. A rollback is proven too if its target has succeeded before.
 func isNewestRevisionProven(st *store.Store, service *store.Service) bool {
 	r, slotCount := &service.Rollout, service.Slots.Len()
-	if r.IsRollingBack() || r.IsActive() && r.Canaries == 0 && r.Stage == store.StageMonitoring && r.HasReadyTask {
+	isSucceededTarget := func(earlier *api.Revision) bool {
+		return earlier.GetOutcome() == api.RevisionOutcome_REVISION_OUTCOME_SUCCEEDED && store.IsSameRelease(earlier.GetSpec(), service.Config.Spec)
+	}
+	if r.IsRollingBack() && (isSucceededTarget(service.Config.Fallback) || slices.ContainsFunc(service.Config.Revisions, isSucceededTarget)) {
+		return true
+	}
+	if r.IsActive() && r.Canaries == 0 && r.Stage == store.StageMonitoring && r.HasReadyTask {
 		return true
 	}
 	// A task spec has no placement rules, so only the slots show whether a task has been placed by the newest ones.

@@ -48,6 +48,13 @@ func TestRestoreNamesAnUnfinishedUpdateAndReturnsTheRevisionBeforeIt(t *testing.
 			settleRollout(c)
 			c.applyOperations(buildRollbackTo("team-app", 0))
 		}, false, "v1"},
+		"rollback to an unproven revision": {func(c *cluster) {
+			c.applyOperations(buildRelease("v2", 0))
+			c.applyOperations(buildRollbackTo("team-app", 0))
+			settleRollout(c)
+			c.applyOperations(buildRollbackTo("team-app", 2))
+			require.Equal(c.t, api.RolloutState_ROLLOUT_STATE_ROLLING_BACK, c.getService("team-app").RolloutState)
+		}, true, "v1"},
 		"finished update": {func(c *cluster) { c.applyOperations(buildRelease("v2", 0)); settleRollout(c) }, false, "v2"},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -55,10 +62,11 @@ func TestRestoreNamesAnUnfinishedUpdateAndReturnsTheRevisionBeforeIt(t *testing.
 			c.applyOperations(buildAddWorker("w0"), c.buildPutSecret("password", "working"), buildRelease("v1", 0))
 			settleRollout(c)
 			test.update(c)
+			newestRevision := c.getService("team-app").Revision
 			c.applyOperations(buildRemoveService("team-app"))
 			settleRollout(c)
 			if test.isUnfinished {
-				c.requireLoss("team-app", "unfinished update to revision 2")
+				c.requireLoss("team-app", fmt.Sprint("unfinished update to revision ", newestRevision))
 			} else {
 				c.applyOperations(c.buildRestore("team-app"))
 			}

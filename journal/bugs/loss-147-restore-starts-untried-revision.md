@@ -10,6 +10,8 @@ for a revision that all replicas run compared task specs, which have no placemen
 
 **Fix.** The tombstone has a rule of its own, at level 6. It takes the newest revision only if that is proven: every slot has it and is steady, or the update has reached all replicas and made one ready.
 
-**Test.** `TestRestoreNamesAnUpdateThatNoReadyTaskHasRun`, whose four cases fail without the fix.
+A new tester (a model) found that this still trusted every rollback. `rollback --to-revision` can name a revision that has never run, so its target must have succeeded.
+
+**Test.** The case `rollback to an unproven revision` of `TestRestoreNamesAnUnfinishedUpdateAndReturnsTheRevisionBeforeIt`, and `TestRestoreNamesAnUpdateThatNoReadyTaskHasRun`, whose four cases fail without the fix.
 
 **Cost.** The restore of a service that was removed during such an update needs `--accept-losses`.

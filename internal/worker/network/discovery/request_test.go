@@ -67,7 +67,9 @@ func TestNetworksOfOneTenantDoNotDisplaceTheSubscriptionsOfAnother(t *testing.T)
 	queries := mirror.CreateRequest().Queries
 	require.LessOrEqual(t, len(queries), maxRequestQueries)
 	for _, selection := range others {
-		isSelected := func(query *workerpb.DirectoryQuery) bool { return query.Scope == selection.Scope && query.Name == selection.Name }
+		isSelected := func(query *workerpb.DirectoryQuery) bool {
+			return query.Scope == selection.Scope && query.Name == selection.Name
+		}
 		require.True(t, slices.ContainsFunc(queries, isSelected), "the request lacks %v", selection)
 	}
 }
