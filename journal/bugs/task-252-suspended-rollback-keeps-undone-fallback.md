@@ -13,3 +13,6 @@ So is a rollback to any other revision that differs only in secret versions, whi
 **Tests.** `TestUpdateThatSupersedesASuspendedRollbackReturnsToItsTarget`, and three seeds in `TestWorkloadsThatHaveShownBugs`.
 
 **Cost.** As during any rollback, an update with canaries is rejected while tasks of the undone release remain.
+
+**A later finding.** An update also fell back to the undone release if the rollback's target had lost its last task to a preemption in its first seconds, and so counted as unproven. A preemption now preserves
+the outcome, as a scale to 0 does. `TestRevisionWhoseLastTaskIsPreemptedHasSucceeded` shows it.

@@ -272,6 +272,9 @@ func (p *preemption) applyPlan(request *scheduler.PreemptionRequest, plan schedu
 			continue
 		}
 		if !victim.Task.IsStopping() {
+			if owner := p.store.EditServiceOf(victim.Task); owner.Tasks.Running == 1 && victim.Task.IsServing() && !p.store.IsBelowLevel6() {
+				p.revisions.rules.preserveOutcome(owner)
+			}
 			p.tasks.stopTaskImmediately(victim.Task, cause, api.EndReason_END_REASON_PREEMPTED)
 		}
 		if claim.VictimIds = append(claim.VictimIds, victim.Task.ID); !p.store.IsBelowLevel6() {

@@ -165,3 +165,12 @@ func TestExitOfThePredecessorDuringAClaimDoesNotSuspendPreemption(t *testing.T) 
 	s.require(!slices.Contains(s.listVictims(20_000), "web"), "web is a victim")
 	s.require(s.getService("web").GetUpdatedTasks() == 1, "the replica is not updated: %v", s.getService("web"))
 }
+
+func TestRevisionWhoseLastTaskIsPreemptedHasSucceeded(t *testing.T) {
+	web := makePrioritySpec("web", priorityLow, 1, 4)
+	s := newPrioritySimulation(t, 1, web)
+	s.deployService(makePrioritySpec("critical", priorityHigh, 1, 4))
+	s.requireVictims(7000, "web")
+	s.deployImage(web, "v2")
+	require.Equal(t, api.RevisionOutcome_REVISION_OUTCOME_SUCCEEDED, s.fleet.store.LookUpService("web").Config.Revisions[0].Outcome)
+}

@@ -109,9 +109,9 @@ func (w *workloadWorld) recordDeploy(before *api.ServiceInfo, spec *api.ServiceS
 		intent.scheduledAtMs, intent.lastRunNumber = w.cluster.clockMs, before.JobStatus.GetLastRun().GetNumber()
 	}
 	if spec.Global && replacesTasks && !isRelease {
-		// A global job that loses a slot and regains it counts its restarts anew.
+		// A global job that regains a slot counts its restarts anew.
 		for id, record := range w.works {
-			if _, isOwn := intent.epochs[id.image]; isOwn && !admitsWorker(spec, w.workers[id.slot-1]) {
+			if _, isOwn := intent.epochs[id.image]; isOwn && !admitsWorker(before.GetSpec(), w.workers[id.slot-1]) {
 				record.failureCount = 0
 			}
 		}
