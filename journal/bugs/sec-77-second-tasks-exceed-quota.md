@@ -20,3 +20,6 @@ more task would exceed the quota. It can always take a slot that has a second ta
 `TestQuotaCountsASecondTaskBesideASlotWithoutATask` and `TestQuotaCountsASecondTaskThatHasExited`.
 
 **Cost.** At the quota, an update beside a second task that keeps failing waits, and fails at its progress deadline. A service record grows by 16 bytes in memory. The quota does not cover the replacements of a drain or an eviction.
+
+**A later finding.** The rollback of a constraint kept the held task of the update, although the predecessor was current again. After a drain, its replacement started as a second task that no quota had admitted.
+A rollout now cancels such a hold. A seed in `TestWorkloadsThatHaveShownBugs` shows it.

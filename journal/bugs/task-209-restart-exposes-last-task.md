@@ -13,3 +13,5 @@ Found by an independent tester of orchestration (a model), in release 0.5.0.
 **Test.** `TestPreemptionSparesTheReplacementOfALastTask`.
 
 **Cost.** The `high` replica stays pending, as it did before the restart.
+
+**A later finding.** The [workload histories](../workload-histories.md) showed the same victim while a superseding update waited for its quota, and had not taken the slot yet. The slots of a superseded batch now count too.

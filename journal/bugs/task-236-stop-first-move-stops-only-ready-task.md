@@ -19,3 +19,4 @@ They also showed that the first fix must not disregard pending replicas: one had
 
 **A later finding.** The histories found a stop-first update that fitted nowhere and still stopped the last ready task. It had first stopped an unready task, or superseded an update that awaited an exit.
 That slot counted as pending for another reason, because the earlier revision did not fit either while its own task was stopping. At level 6 the rollout waits for such a slot. Two seeds in `TestWorkloadsThatHaveShownBugs` show it.
+A third seed shows a held process that reserved the only room of a pending replica, so that this replica did not count as unready. The check now looks at the worker without the held task.

@@ -156,6 +156,11 @@ func (c *rolloutController) stopsReadyTask(s *store.Service, sl *store.Slot) boo
 // Replicas that will not run do not count: finished ones, and those outside the batch that fit on no worker. Nor do
 // the failures that the policy has tolerated, or excusedCount further slots.
 func (c *rolloutController) canStopReadyTask(s *store.Service, excusedCount int) bool {
+	return c.fitsParallelism(s, excusedCount, false)
+}
+
+// fitsParallelism is canStopReadyTask. With hasRoom, a pending replica counts although the scheduler finds no worker for it now.
+func (c *rolloutController) fitsParallelism(s *store.Service, excusedCount int, hasRoom bool) bool {
 	r, missing := &s.Rollout, int(s.GetMissingCount())
 	limit := int(min(spec.GetBatchSize(s.GetRolloutPolicy()), uint32(c.store.GetFleetQuota().Replicas))+r.Failures) + excusedCount
 	unready := s.UnreadySlots.Len() + missing - int(s.PhaseCounts[store.PhaseFinished]+s.EvictedSlotCount)
@@ -163,7 +168,7 @@ func (c *rolloutController) canStopReadyTask(s *store.Service, excusedCount int)
 		unready -= missing
 	}
 	unassigned := int(s.PhaseCounts[store.PhaseVacant] + s.PhaseCounts[store.PhaseUnplaced] - r.Batch.Unassigned + r.Batch.Exempt)
-	return unready < limit || unready-unassigned < limit && (s.IsGlobal() || c.findWorkerForUpdate(s, 0) == nil)
+	return unready < limit || unready-unassigned < limit && (s.IsGlobal() || !hasRoom && c.findWorkerForUpdate(s, 0) == nil)
 }
 
 // needsNewTask reports whether the rollout replaces the task of a slot, or starts one in a slot whose task has exited.
@@ -238,7 +243,7 @@ func (c *rolloutController) isPendingBecauseOfUpdate(s *store.Service, number ui
 func (c *rolloutController) addToBatch(s *store.Service, number uint32, outdated bool) {
 	r, next := &s.Rollout, *s.GetSlot(number)
 	wasServing := c.store.FindTask(next.TaskID).IsServing() || c.store.FindTask(next.PredecessorID).IsServing()
-	if outdated {
+	if outdated || c.hasUnnecessaryHold(s, &next) {
 		next = c.retireTask(s, next)
 	}
 	next.Revision, next.Rollout = s.Config.Number, r.Number
@@ -269,6 +274,12 @@ func (c *rolloutController) addToBatch(s *store.Service, number uint32, outdated
 		c.store.WriteSlot(s, number, &next)
 	}
 	c.countBatchSlot(r)
+}
+
+// hasUnnecessaryHold reports whether sl holds a task for a superseded update, although its predecessor has the current spec and may stay.
+func (c *rolloutController) hasUnnecessaryHold(s *store.Service, sl *store.Slot) bool {
+	t := c.store.FindTask(sl.TaskID)
+	return t != nil && t.Held && !sl.Moving && c.tasks.canReinstate(sl.Vacate(nil)) && !c.tasks.isOutdated(s, sl.PredecessorID) && !c.store.IsBelowLevel6()
 }
 
 // stopUnreplacedPredecessor stops t if the batch has kept it only to serve until its successor has a worker. A task that has

@@ -259,7 +259,15 @@ func (c *rolloutController) canStopPredecessor(s *store.Service, sl *store.Slot)
 	// On another worker, the held task may have taken the room of a pending replica, which would then not count as unready.
 	mayDisplace := hasUnplacedReplicas(s) && store.GetWorkerIndex(sl.TaskID) != store.GetWorkerIndex(sl.PredecessorID) &&
 		!c.rules.gainsNothingByStop(s, c.store.FindTask(sl.PredecessorID))
-	return !mayDisplace && s.Rollout.IsActive() && s.Rollout.WaitsFor(sl) && c.findUnreadyOutdatedSlot(s) == 0 && c.canStopReadyTask(s, 1)
+	return !mayDisplace && s.Rollout.IsActive() && s.Rollout.WaitsFor(sl) && c.findUnreadyOutdatedSlot(s) == 0 &&
+		c.fitsParallelism(s, 1, c.hidesRoom(s, c.store.FindTask(sl.TaskID)))
+}
+
+// hidesRoom reports whether the worker of the held task t would take a pending replica of s without t. Only a container shares the
+// reservation of its predecessor during a hold.
+func (c *rolloutController) hidesRoom(s *store.Service, t *store.Task) bool {
+	return !t.Template.IsContainer && !s.IsGlobal() && s.PhaseCounts[store.PhaseVacant] > 0 && !c.store.IsBelowLevel6() &&
+		c.scheduler.AcceptsInSlot(c.store.GetWorkerOf(t.ID).CopyWithoutTask(t.ID), s.Config.ParsedRevision, 0)
 }
 
 func (c *rolloutController) releaseTask(t *store.Task) {

@@ -115,11 +115,12 @@ func (st *Store) isLastReadyVictim(s *Service, t *Task, otherVictims []*Task) bo
 }
 
 // isPlannedReplacement reports whether a restart, a move or an active rollout has started t, which may be nil, and waits for its
-// readiness. It stands for the ready task that the cluster has stopped.
+// readiness. It stands for the ready task that the cluster has stopped. That includes a superseded rollout, whose slots the active one
+// may have yet to take.
 func isPlannedReplacement(s *Service, t *Task) bool {
 	if t == nil || t.HasBeenReady() || t.Failing {
 		return false
 	}
 	sl := s.GetSlot(t.Slot)
-	return t.Cause.GetKind() == api.CauseKind_CAUSE_KIND_RESTART || sl.Moving || s.Rollout.IsActive() && s.Rollout.WaitsFor(sl)
+	return t.Cause.GetKind() == api.CauseKind_CAUSE_KIND_RESTART || sl.Moving || s.Rollout.IsActive() && sl.Rollout != 0
 }
