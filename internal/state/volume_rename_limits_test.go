@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/samber/lo"
+	"github.com/stretchr/testify/require"
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/internal/verify/knownissue"
@@ -31,7 +32,18 @@ func TestRenameBesideAnotherNewMountCannotSilentlyDropAGeneratedVolume(t *testin
 	c.applyOperations(buildGeneratedVolumeDeploy("db"))
 	c.settleCopies()
 	isRejected := c.isRejectedAsConflict(buildMountingDeploy("postgres", 1), buildMountingDeploy("cache", 1, &api.Mount{Source: "cache"}), buildRemoveService("db"))
-	knownissue.ExpectFailure(t, "LOSS-113", lo.Validate(isRejected, "postgres runs without the volume of db"))
+	require.True(t, isRejected, "postgres runs without the volume of db")
+}
+
+func TestRenameToAnotherStackAndImageCannotSilentlyStartOnAnEmptyGeneratedVolume(t *testing.T) {
+	c := newStoreCluster(t, 1)
+	c.applyOperations(buildGeneratedVolumeDeploy("db"))
+	c.settleCopies()
+	c.applyOperations(buildRemoveService("db"))
+	successor := buildGeneratedVolumeDeploy("store_orders")
+	service := successor.GetDeployService().Spec
+	service.Stack, service.Task.Image = "store", "other-"+service.Task.Image
+	knownissue.ExpectFailure(t, "LOSS-113", lo.Validate(c.isRejectedAsConflict(successor), "the successor of db gets a new volume"))
 }
 
 // The second command cannot be told from two updates, so only a rejection of the first can prevent the exchange.

@@ -35,6 +35,8 @@ An operator who changes the name and the image together keeps the data by statin
 
 **Verdict of a second reader (a model): not inherent.** The proof holds with no attribute in common, and for the stack alone. The other three cases with one attribute are a choice, as it says.
 
-**What is open.** The removing command is not always checked. `stack deploy --prune` renamed `db` to `postgres`, with a new tag that lacks the path, and added an unrelated service with a named volume at that path.
-It exited with 0, and the successor found 0 of 102 records. Without the unrelated service it was refused. Any new service's mount satisfies `checkRemovedServices`, and the rule of two attributes knows the repository only of
-earlier removals. `TestRenameBesideAnotherNewMountCannotSilentlyDropAGeneratedVolume` is expected to fail.
+**Fourth fix.** The same reader found that the removing command was not always checked. `stack deploy --prune` renamed `db` to `postgres`, with a new tag that lacked the path, and added an unrelated service with a named volume at that path.
+The successor found 0 of 102 records. Any new service's mount satisfied the check, and the rule of two attributes knew only earlier removals. Now every service that the command creates needs a mount at that path, and that rule also sees
+the command's own removals. The test is `TestRenameBesideAnotherNewMountCannotSilentlyDropAGeneratedVolume`.
+
+**What is open.** The three cases with one attribute. `TestRenameToAnotherStackAndImageCannotSilentlyStartOnAnEmptyGeneratedVolume` is expected to fail.

@@ -19,10 +19,11 @@ environment, and a command that created two services again, each with exactly th
 ([CLIENT-102](client-102-ordinary-deploy-counts-as-exchange.md)), and commit 86c57d10 undid it.
 
 **Third fix.** An exchange was still accepted if the services differed only in settings such as a label, or if the command also added a variable to both. The same tester found the latter. The new rule ranks no settings.
-Service T *may continue* S if T takes the value of a setting that S gives up, and the two keep no setting in which they differ. A value that contains either name is no such difference, because a rename would change it too.
+Service T *may continue* S if T takes the value of a setting that S gives up, and neither keeps a setting in which they differ before and after the command. A value other than the image that contains either name is no such difference, because a rename would change it too.
 A command is rejected if that relation has a cycle, or leads from a service that is created again to another removed one. It thus rejects only what nothing but the names shows to be an update in place.
 
 The undone fix rejected every single step of that relation. A promotion of tags is a chain without a cycle, and two services that exchange a label but keep their tags keep a difference, so both are accepted.
+The first version required both services to keep the difference, and ignored images with a service's name. An independent tester (a model) had a blue-green deploy with one new tag rejected by that.
 A removal stores the hashes of the settings in the generated volumes, unless it precedes level 6.
 
 **Its cost.** Two services that exchange all their differences on purpose must state one `volume`, once. A removal stores 8 bytes for each setting, up to 16 KiB. A changed service with a generated volume costs about 12 µs more, so one
@@ -37,7 +38,7 @@ command can reach its limit of work if over a thousand with one path pass tags a
 2. A rule that accepts any deploy of two such services therefore accepts an exchange. That includes the unchanged file, which is an exchange with the updates B to A and A to B.
 3. So only a rule that rejects every deploy of such a pair is complete.
 
-The exchanges that remain are those whose other edits erase the evidence: they rewrite every setting that told the two apart, or give one such setting back to both names, or the two differ in nothing but their names and replica counts.
+The exchanges that remain are those whose other edits erase the evidence: they rewrite every setting that told the two apart, or give one such setting back to its name, or the two differ in nothing but their names and replica counts.
 An exchange in several commands that each update one running service is a sequence of ordinary updates. No volume is deleted, and stating `volume` returns each to its data.
 
 **The complete design, not built.** Refusing to generate a second volume for one path in a stack would force an identity into the file, which then moves with its service. It rejects the first deploy of every Swarm file with two

@@ -9,6 +9,8 @@
 **Fix.** The standby task keeps the shared mounts, and the same bits for their adoption and existence as a replica. A missing plugin, volume or host path then fails its preparation, which cancels the move before any stop.
 Those mounts have `nocopy`. Otherwise the engine would mount the volume to fill it from the image, and could attach a disk that the source still writes.
 
+A second tester (a model) found that the engine checks the directory of a volume with `o: bind` only at the start. The standby task now binds that directory itself: `TestStandbyTaskBindsTheDirectoryOfASharedVolume`.
+
 **Cost.** A cancelled move leaves the definition of the shared volume in the target's engine.
 
 **Tests.** `TestMoveStopsNoTaskWhoseSharedVolumeItsTargetLacks` and `TestStandbyTaskNeitherCreatesNorFillsAUsedSharedVolume`.

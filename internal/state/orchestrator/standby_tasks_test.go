@@ -33,6 +33,15 @@ func TestMoveStopsNoTaskWhoseSharedVolumeItsTargetLacks(t *testing.T) {
 	}
 }
 
+func TestStandbyTaskBindsTheDirectoryOfASharedVolume(t *testing.T) {
+	s := newContainerSimulation(t, 2)
+	s.deployOnSource(makeMountingSpec("db", 1, namedText, formatDeviceMount("uploads", "none", "rw,bind", "/srv/uploads")+"scope: MOUNT_SCOPE_SHARED"))
+	s.beginMove()
+	// The engine checks the source of a bind mount when it creates the container, and that of a volume only at the start.
+	s.runMoves(20, failPreparations(func(task *api.TaskSpec) bool { return task.Container.Mounts[1].Source == "/srv/uploads" }))
+	require.Equal(t, "worker worker-1 cannot run service db: not found", s.getDataInstance().MoveFailure)
+}
+
 func TestStandbyTaskNeitherCreatesNorFillsAUsedSharedVolume(t *testing.T) {
 	s := newContainerSimulation(t, 2)
 	s.deployOnSource(makeMountingSpec("db", 1, namedText, networkText))

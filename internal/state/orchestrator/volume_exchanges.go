@@ -213,17 +213,21 @@ func (a *volumeAdmission) searchPredecessors(owner *volumeOwner, previousOwners 
 	return nil, nil
 }
 
-// mayContinue reports whether owner, which takes a setting that predecessor gives up, may be that service under a new name. It is not if both
-// keep a setting in which they differ. A value that contains either name does not count, because a rename would change it too.
+// mayContinue reports whether owner, which takes a setting that predecessor gives up, may be that service under a new name. It is not if they
+// differ in a setting before and after the command, and one of them keeps it. A value that contains either name does not count, because a
+// rename would change it too.
 func (a *volumeAdmission) mayContinue(owner, predecessor *volumeOwner) bool {
 	a.cost += (len(owner.previous) + len(predecessor.previous)) / 4
-	isKeptBy := func(keeper *volumeOwner, key uint32) bool {
-		_, isChanged := slices.BinarySearch(keeper.changedKeys, key)
-		text := keeper.next.getText(key)
+	hasName := func(text string) bool {
 		a.cost += 2 + len(text)>>6
-		return keeper.service == nil || !isChanged && !strings.Contains(text, owner.shortName) && !strings.Contains(text, predecessor.shortName)
+		return strings.Contains(text, owner.shortName) || strings.Contains(text, predecessor.shortName)
 	}
 	return !slices.ContainsFunc(owner.previous.listDifferentKeys(predecessor.previous), func(key uint32) bool {
-		return isKeptBy(owner, key) && isKeptBy(predecessor, key)
+		own, other := owner.next.hashes.getSetting(key), predecessor.next.hashes.getSetting(key)
+		isKept := own == owner.previous.getSetting(key)
+		if predecessor.service != nil {
+			isKept = own != other && (isKept || other == predecessor.previous.getSetting(key))
+		}
+		return isKept && !hasName(owner.next.getText(key)) && !hasName(predecessor.next.getText(key))
 	})
 }

@@ -40,6 +40,15 @@ func TestRenameWithoutAStackCannotSilentlyStartOnAnEmptyGeneratedVolume(t *testi
 			existing: database, removed: names, deployed: listSpecs(makeStacklessSpec("users", "postgres", "")),
 			message: "could mean volume", remedy: listSpecs(makeStacklessSpec("users", "postgres", "users")),
 		},
+		"in the removing command": {
+			existing: database, pruned: names, deployed: listSpecs(makeStacklessSpec("orders", "postgres", "")),
+			message: "could mean volume", remedy: listSpecs(makeStacklessSpec("orders", "postgres", "db")), keepsData: true,
+		},
+		"another image without the path, beside another mount": {
+			existing: database, pruned: names, message: `service "orders": it has no mount`, keepsData: true,
+			deployed: listSpecs(addMount(makeMountingSpec("cache", 1), &api.Mount{Source: "cache", Target: "/data"}), setImage("postgis", makeMountingSpec("orders", 1))),
+			remedy:   listSpecs(makeStacklessSpec("orders", "postgis", "db"), addMount(makeMountingSpec("cache", 1), &api.Mount{Source: "cache", Target: "/data"})),
+		},
 		"beside the first": {existing: database, deployed: listSpecs(makeStacklessSpec("users", "postgres", ""))},
 		"named volume":     {existing: database, removed: names, deployed: listSpecs(addMount(setImage("postgres", makeMountingSpec("users", 1)), &api.Mount{Source: "users", Target: "/data"}))},
 	})
@@ -153,6 +162,11 @@ func TestServicesThatKeepADifferenceMayExchangeOtherSettings(t *testing.T) {
 	pair, names := listSpecs(makeSpec("blue", "app:1", "live"), makeSpec("green", "app:2", "none")), []string{"shop_blue", "shop_green"}
 	switched := listSpecs(makeSpec("blue", "app:1", "none"), makeSpec("green", "app:2", "live"))
 	runIdentityCases(t, map[string]identityCase{
+		"label and a new tag": {existing: pair, deployed: listSpecs(makeSpec("blue", "app:1", "none"), makeSpec("green", "app:3", "live"))},
+		"images with the names of their services": {
+			existing: listSpecs(makeSpec("redis", "redis:7", "live"), makeSpec("valkey", "valkey:8", "none")),
+			deployed: listSpecs(makeSpec("redis", "redis:8", "none"), makeSpec("valkey", "valkey:9", "live")),
+		},
 		"label":                 {existing: pair, deployed: switched},
 		"label after a removal": {existing: pair, removed: names, deployed: switched},
 		"one service without a stack is created again": {
@@ -172,6 +186,7 @@ func TestSettingsOmitWhatADeployTakesFromTheCluster(t *testing.T) {
 	previous, _ := listSettings(service)
 	service.Replicas, service.Task.ForceUpdate, service.Task.Image = new(uint32(7)), 3, "postgres@sha256:01"
 	service.Task.Secrets[0].Version, service.Task.Secrets[0].Digest = 2, []byte{1}
+	service.Placement = &api.Placement{ImagePlatforms: &api.ImagePlatforms{Digest: "sha256:01"}}
 	next, _ := listSettings(service)
 	require.Equal(t, previous.hashes, next.hashes)
 

@@ -255,7 +255,9 @@ func (o objectRules) listReportedCopy(reported *statepb.ReportedMarkerRecord) {
 	if known == nil {
 		o.store.WriteCopy(&statepb.CopyRecord{Id: reported.CopyId, StoreId: reported.StoreId, Source: source})
 	}
-	isActive, workerName := (marker.IsActive || marker.IsMoving) && !reported.IsMissing, catalog.GetStore(reported.StoreId).WorkerName
+	// The marker of a missing copy still shows that its instance has left the copy of the backup, if the backup precedes it.
+	isNewer := !o.store.IsBelowLevel6() && (known == nil || marker.Version > known.Version)
+	isActive, workerName := (marker.IsActive || marker.IsMoving) && (!reported.IsMissing || isNewer), catalog.GetStore(reported.StoreId).WorkerName
 	for _, marked := range marker.Volumes {
 		v := o.findMarkedVolume(marked.Definition, reported.CopyId)
 		for _, number := range marked.Numbers[:len(marked.Numbers)*store.CountIf(v != nil)] {

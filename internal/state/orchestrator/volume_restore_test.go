@@ -501,3 +501,20 @@ func TestStoreThatIsNewerThanTheRestoreStopsNoTask(t *testing.T) {
 	require.NotNil(t, s.fleet.store.Catalog.GetCopy(7))
 	require.Equal(t, "data/1@0", s.formatInstances())
 }
+
+func TestRestoreDoesNotReturnToAnOlderCopyIfTheNewerOneIsMissing(t *testing.T) {
+	s := newRestoreSimulation(t)
+	s.deployAndSettle(makeMountingSpec("db", 1, namedText))
+	s.backup = s.fleet
+	staleMarkers := maps.Clone(s.markers["worker-0"])
+	require.NoError(t, s.tryMoveVolume("data", 1, "worker-1", false))
+	s.settleStores()
+	// worker-0 has missed the move, and worker-1 has only the marker of its copy.
+	s.markers["worker-0"] = staleMarkers
+	s.restoreBackup()
+	inventory := s.makeInventory("worker-1")
+	inventory[0].Outcome = statepb.CopyOutcome_COPY_OUTCOME_MISSING
+	s.applyVolumeUpdates(inventory...)
+	s.finishRestore()
+	require.Equal(t, api.InstanceState_INSTANCE_STATE_LOST, s.getDataInstance().State)
+}

@@ -52,7 +52,7 @@ func (l settingList) listDifferentKeys(other settingList) (keys []uint32) {
 // specSettings holds the settings of one spec.
 type specSettings struct {
 	hashes settingList
-	// texts has the encoded value of each element of hashes.
+	// texts has the encoded value of each element of hashes, except for the image.
 	texts []string
 }
 
@@ -125,7 +125,9 @@ type settingFields map[protowire.Number]settingField
 
 var (
 	// labels, replicas, task and placement.
-	serviceFields = settingFields{3: {kind: fieldLabel}, 5: {kind: fieldOmitted}, 6: {fieldMessage, taskFields}, 7: {kind: fieldMessage}}
+	serviceFields = settingFields{3: {kind: fieldLabel}, 5: {kind: fieldOmitted}, 6: {fieldMessage, taskFields}, 7: {fieldMessage, placementFields}}
+	// image_platforms.
+	placementFields = settingFields{4: {kind: fieldOmitted}}
 	// image, env, secrets, force_update, container and networks.
 	taskFields = settingFields{
 		1: {kind: fieldImage}, 3: {kind: fieldVariable}, 5: {fieldMessage, secretFields}, 12: {kind: fieldOmitted}, 17: {fieldMessage, containerFields}, 18: {kind: fieldMessage},
@@ -136,8 +138,12 @@ var (
 	containerFields = settingFields{4: {kind: fieldLabel}, 16: {kind: fieldMessage}, 17: {kind: fieldMessage}}
 )
 
+func hashSetting(path uint64, text string) settingHash {
+	return path>>32<<32 | extendHash(hashOffset, text)>>32 | 1
+}
+
 func (c *settingCollector) addSetting(path uint64, text string) {
-	c.settings = append(c.settings, setting{path>>32<<32 | extendHash(hashOffset, text)>>32 | 1, text})
+	c.settings = append(c.settings, setting{hashSetting(path, text), text})
 }
 
 // addMessage adds the settings of the valid message encoded, which has path and fields. encodedText equals encoded.
@@ -161,8 +167,9 @@ func (c *settingCollector) addMessage(path uint64, encoded []byte, encodedText s
 		case fieldOmitted:
 		case fieldImage:
 			image, _, _ := strings.Cut(text, "@")
-			c.addSetting(fieldPath, image)
-			c.addSetting(extendHashByNumber(fieldPath, 0), (&api.TaskSpec{Image: image}).GetRepository())
+			// A service is often named after its image, and no rename changes that, so these have no text.
+			c.settings = append(c.settings, setting{hash: hashSetting(fieldPath, image)},
+				setting{hash: hashSetting(extendHashByNumber(fieldPath, 0), (&api.TaskSpec{Image: image}).GetRepository())})
 		case fieldVariable:
 			name, _, _ := strings.Cut(text, "=")
 			c.addSetting(extendHash(fieldPath, name), text)

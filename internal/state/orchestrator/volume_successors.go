@@ -107,7 +107,8 @@ func (a *volumeAdmission) rejectAbandonment(s *store.Service, pattern, target, o
 // checkPredecessors rejects the new service s if it would run without the data of an unused generated volume with which it has two of these
 // in common: the name without the stack, the stack or the lack of one, the image's repository, and a new generated volume for the path.
 func (a *volumeAdmission) checkPredecessors(s *store.Service) error {
-	c := &a.before.Catalog
+	// This catalog also knows the services that the command removes.
+	c := &a.store.Catalog
 	for pattern, relation := range c.ListPredecessorPatterns(s.Config.Spec, a.scope.Prefix) {
 		if v := a.findAbandonedVolume(pattern); v != nil && !a.hasMountAt(s, v.Definition.Origin) && a.scope.CoversVolume(pattern) {
 			return a.rejectAbandonment(s, pattern, v.Definition.Origin, relation, deletionAlternative)
@@ -133,7 +134,7 @@ func (a *volumeAdmission) checkPredecessors(s *store.Service) error {
 	return nil
 }
 
-// checkRemovedServices rejects a command that creates services, and removes one with a generated volume at a path that none of those mounts.
+// checkRemovedServices rejects a command that creates services, and removes one with a generated volume at a path that one of those does not mount.
 func (a *volumeAdmission) checkRemovedServices(transitions []serviceTransition, created []*store.Service) error {
 	for _, t := range transitions {
 		if len(created) == 0 || t.previous == nil || t.next != nil {
@@ -141,8 +142,10 @@ func (a *volumeAdmission) checkRemovedServices(transitions []serviceTransition, 
 		}
 		for _, b := range t.previous.Config.Bindings {
 			isAbandoned := b.Kind == api.VolumeKind_VOLUME_KIND_IMAGE_PATH && a.findAbandonedVolume(b.Pattern) != nil
-			if isAbandoned && !slices.ContainsFunc(created, func(s *store.Service) bool { return a.hasMountAt(s, b.Origin) }) {
-				return a.rejectAbandonment(created[0], b.Pattern, b.Origin, "the removed service "+spec.Quote(t.previous.GetName()), "remove that service with 'quorate service rm'")
+			for index := 0; isAbandoned && index < len(created); index++ {
+				if !a.hasMountAt(created[index], b.Origin) {
+					return a.rejectAbandonment(created[index], b.Pattern, b.Origin, "the removed service "+spec.Quote(t.previous.GetName()), "remove that service with 'quorate service rm'")
+				}
 			}
 			if err := a.charge(1); err != nil {
 				return err

@@ -1,6 +1,9 @@
 package store
 
 import (
+	"slices"
+	"strings"
+
 	"github.com/quorate/quorate/api"
 )
 
@@ -29,13 +32,28 @@ func (s *Service) HasStandbyTasks() bool { return s.Tasks.standby > 0 }
 func NewStandbyTemplate(template *Template) *Template {
 	taskSpec := template.Spec.CloneVT()
 	for index, mount := range taskSpec.GetContainer().GetMounts() {
-		if scope := mount.ResolveVolumeScope(); scope == api.MountScope_MOUNT_SCOPE_SHARED {
-			mount.NoCopy = mount.Type == api.MountType_MOUNT_TYPE_VOLUME
-		} else if scope != api.MountScope_MOUNT_SCOPE_DISPOSABLE {
+		switch scope, directory := mount.ResolveVolumeScope(), getBoundDirectory(mount); {
+		case scope == api.MountScope_MOUNT_SCOPE_DISPOSABLE:
+		case scope != api.MountScope_MOUNT_SCOPE_SHARED:
 			taskSpec.Container.Mounts[index] = &api.Mount{Type: api.MountType_MOUNT_TYPE_TMPFS, Target: mount.Target}
+		case directory != "":
+			// The engine checks the source of a bind mount at the creation, and the device of a volume only at the start.
+			taskSpec.Container.Mounts[index] = &api.Mount{Type: api.MountType_MOUNT_TYPE_BIND, Source: directory, Target: mount.Target, Scope: scope}
+		default:
+			mount.NoCopy = mount.Type == api.MountType_MOUNT_TYPE_VOLUME
 		}
 	}
 	return NewTemplate(template.ServiceID, template.ServiceName, false, taskSpec)
+}
+
+// getBoundDirectory returns the host directory that the volume of mount binds, or "" if it binds none, or one that depends on the task.
+func getBoundDirectory(mount *api.Mount) string {
+	device, options := api.GetLabel(mount.VolumeOptions, "device"), strings.Split(api.GetLabel(mount.VolumeOptions, "o"), ",")
+	isBind := mount.MountsDevice() && !mount.External && (slices.Contains(options, "bind") || slices.Contains(options, "rbind"))
+	if !isBind || !strings.HasPrefix(device, "/") || strings.Contains(device, "{{") {
+		return ""
+	}
+	return device
 }
 
 // countAssigned returns 1 if t, which may be nil, is in the assignment of its worker.
