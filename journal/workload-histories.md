@@ -22,6 +22,7 @@ It has no volumes, networks, GPUs, removed workers or faulty manager, and does n
 
 `Store.FindStopObstacle` replaced the separate rules of drains, rebalances, returns, volume moves and preemption. Writing them as one table showed the empty cells: moves had no rule for the last ready task (TASK-236),
 and several ignored the status wait (TASK-237). A scale-down does not call it. It is never refused, and only chooses among slots, so the call would cost every scale command and decide nothing.
+A second reading found no bug there: it waits for the status, and takes a ready task only when every slot but the one canary has one. The exception is a service with numbered volumes, which loses its highest slots.
 
 ## What it finds at level 5
 
@@ -38,6 +39,40 @@ The count omits TASK-189, TASK-192 and TASK-197, which were bugs of the agent or
 
 ## What it found at level 6
 
-It found the remainders of SEC-65 and TASK-238, two gaps in the first fix of TASK-236, TASK-239 and SEC-76, which are fixed, and SEC-77, which is open.
+It found the remainders of SEC-65 and TASK-238, two gaps in the first fix of TASK-236, TASK-239 and SEC-76, and SEC-77.
 
 A scheduled job forgets that a revision has failed once five runs without an outcome have followed the failure. If no revision has succeeded, a rollback can then return to it. The checker permits that.
+
+## Runs of 100,000 histories
+
+Each run had new seeds, and followed the fixes of the previous one. A history takes about 25 ms of CPU.
+
+| First seed | Histories | Violations | Bugs that they showed |
+| --- | --- | --- | --- |
+| 100,000 | 20,000 | 11 | SEC-77, TASK-250, TASK-251 |
+| 120,000 | 100,000 | 19 | SEC-80, TASK-251, TASK-252, TASK-253 |
+| 220,000 | 100,000 | 6 | SEC-80, TASK-236, TASK-237, TASK-252, TASK-254 |
+| 320,000 | 75,000 | 7 | SEC-77, SEC-80, TASK-236, TASK-252 |
+| 420,000 | 100,000 | 1 | TASK-209 |
+| 520,000 | 100,000 | 5 | The open part of TASK-236 |
+
+The other violations were false alarms, and the checker now permits these cases:
+
+- The second tasks of an administrator's rotation, and that of a move which an update stops, exceed the key's quota.
+- A release inherits the canary count of an unpromoted change of constraints.
+- A replica of a job counts its restarts anew after it has lost and regained its slot or its evicted task.
+- A restored cluster does not know of replicas that only the old one had, and `service rollback` resumes an update that a restore has paused.
+- One block ends a move and stops the replacement, or assigns a job's first tasks and preempts them.
+
+## Cost of the fixes
+
+The fixes of SEC-77, SEC-80, TASK-205, TASK-206, TASK-208, TASK-210 and TASK-250 to TASK-254 were timed together, with
+`quorate-lab execute --seed 8123 --workers 19600 --tasks 300000 --rate 4000 --duration 10s` and `GOMAXPROCS=4`. Both builds ran side by side ten times, on a busy machine.
+
+| | Before | After |
+| --- | --- | --- |
+| Serial time of a command, median (range) | 57.3 µs (43.3 to 61.1) | 59.3 µs (46.8 to 66.1) |
+| Process time of a command, median | 89.5 µs | 92.0 µs |
+| Allocations in a block of `BenchmarkPreemptionStorm` | 666 | 683 |
+
+The difference of about 3% is within the range of either build. The time of `BenchmarkPreemptionStorm` showed none.

@@ -1,4 +1,4 @@
-# TASK-236: a stop-first drain or rebalance stopped the only ready task of a service
+# TASK-236: a stop-first drain or rebalance stopped the only ready task of a service (partly fixed)
 
 **Found by** a reviewer of the orchestrator (a model), as a lead. A test confirmed it.
 
@@ -20,3 +20,7 @@ They also showed that the first fix must not disregard pending replicas: one had
 **A later finding.** The histories found a stop-first update that fitted nowhere and still stopped the last ready task. It had first stopped an unready task, or superseded an update that awaited an exit.
 That slot counted as pending for another reason, because the earlier revision did not fit either while its own task was stopping. At level 6 the rollout waits for such a slot. Two seeds in `TestWorkloadsThatHaveShownBugs` show it.
 A third seed shows a held process that reserved the only room of a pending replica, so that this replica did not count as unready. The check now looks at the worker without the held task.
+
+**What remains.** On full workers, a stop-first update can stop the only ready task in the block in which a pending replica gets room. A replica that fits nowhere does not count as unready. By reading, the check
+asks that of the new revision although the replica has a smaller one, or before another service's turn frees the room. Two of 100,000 histories show it. The rule has had three corrections, and needs another design:
+a stop should not take the last ready task for any excuse. That was not attempted. `TestUpdateKeepsTheLastReadyTaskBesidePendingReplicas` is expected to fail.

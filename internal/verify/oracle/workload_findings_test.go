@@ -3,7 +3,10 @@ package oracle
 import (
 	"testing"
 
+	"github.com/samber/lo"
 	"github.com/stretchr/testify/require"
+
+	"github.com/quorate/quorate/internal/verify/knownissue"
 )
 
 // Each seed has shown a bug at level 6. A change of the generator needs new ones, which the planted bugs of these rules reveal.
@@ -35,4 +38,15 @@ func TestWorkloadsThatHaveShownBugs(t *testing.T) {
 
 func TestSecondTasksOfStartFirstUpdatesStayWithinTheQuota(t *testing.T) {
 	require.Nil(t, GenerateHistory(29055, WithWorkloads).Run(NewStatistics()))
+}
+
+func TestUpdateKeepsTheLastReadyTaskBesidePendingReplicas(t *testing.T) {
+	var violations []*Violation
+	for _, seed := range []uint64{535432, 600032} {
+		if violation := GenerateHistory(seed, WithWorkloads).Run(NewStatistics()); violation != nil {
+			require.Equal(t, LastReadyTaskStopped, violation.Kind, "%v", violation)
+			violations = append(violations, violation)
+		}
+	}
+	knownissue.ExpectFailure(t, "TASK-236", lo.Validate(len(violations) == 0, "%v", violations))
 }

@@ -105,6 +105,19 @@ func (w *workloadWorld) recordJobExit(t *workloadTask) {
 	}
 }
 
+// forgetFailuresOfExcludedWorkers follows a change of the spec of before, which may be nil. A global job that regains a slot counts its
+// restarts anew.
+func (w *workloadWorld) forgetFailuresOfExcludedWorkers(before *api.ServiceInfo) {
+	if !before.GetSpec().GetGlobal() {
+		return
+	}
+	for id, record := range w.works {
+		if _, isOwn := w.intents[before.Spec.Name].epochs[id.image]; isOwn && !admitsWorker(before.Spec, w.workers[id.slot-1]) {
+			record.failureCount = 0
+		}
+	}
+}
+
 // countCompletedSlots returns the number of slots that have completed the work of image in run, and of those that have only begun it.
 func (w *workloadWorld) countCompletedSlots(image, run string) (completedCount, uncompletedCount uint32) {
 	isCompleted := map[uint32]bool{}

@@ -108,16 +108,9 @@ func (w *workloadWorld) recordDeploy(before *api.ServiceInfo, spec *api.ServiceS
 	if interval := before.GetSpec().GetSchedule().GetCalendar().GetIntervalMs(); interval != 0 && interval != spec.Schedule.Calendar.IntervalMs {
 		intent.scheduledAtMs, intent.lastRunNumber = w.cluster.clockMs, before.JobStatus.GetLastRun().GetNumber()
 	}
-	if spec.Global && replacesTasks && !isRelease {
-		// A global job that regains a slot counts its restarts anew.
-		for id, record := range w.works {
-			if _, isOwn := intent.epochs[id.image]; isOwn && !admitsWorker(before.GetSpec(), w.workers[id.slot-1]) {
-				record.failureCount = 0
-			}
-		}
-	}
 	w.recordImage(spec.Name, spec.Task.Image)
 	w.recordRetry(before)
+	w.forgetFailuresOfExcludedWorkers(before)
 }
 
 // recordRetry follows a command that retries the update of before, which may be nil. If a restore has paused that, the operator
@@ -306,6 +299,8 @@ func (w *workloadWorld) rollBackService(service *api.ServiceInfo) outcome {
 		}
 		intent.endCanaryStage()
 		w.recordImage(name, next.Spec.Task.Image)
+		w.recordRetry(service)
+		w.forgetFailuresOfExcludedWorkers(service)
 		w.features[featureRollback] = true
 	}, operation)
 }

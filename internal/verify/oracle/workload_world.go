@@ -234,6 +234,12 @@ func (w *workloadWorld) readTasks() (stopped []*workloadTask) {
 			delete(w.tasks, t.id)
 		}
 	}
+	for _, t := range stopped {
+		// If a block stops both tasks of a move, the later one is the second task that the quota does not cover.
+		t.isDisplaced = t.isDisplaced || slices.ContainsFunc(stopped, func(other *workloadTask) bool {
+			return other.service == t.service && other.slot == t.slot && other.id < t.id && other.isDisplaced
+		})
+	}
 	for _, a := range w.agents {
 		for _, assigned := range w.cluster.assignments[string(a.key)].GetTasks() {
 			if t := w.tasks[assigned.Id]; t != nil {
