@@ -26,6 +26,8 @@ type directoryPoller struct {
 	mirror       *discovery.Mirror
 	files        *directoryFiles
 	managerIndex int
+	// congestedPollCount counts the turns of the managers with a congested path.
+	congestedPollCount int
 }
 
 // startDirectoryPoller gives the stored view to the consumer, if there is one, and keeps it current until ctx ends.
@@ -151,7 +153,7 @@ func (p *directoryPoller) sendRequest() {
 		p.publishView()
 	}
 	p.mirror.FinishRefreshes()
-	if s := p.selectNextSession(); s != nil && len(selections) > 0 {
+	if s := p.selectNextSession(); s != nil && len(selections) > 0 && p.admitPoll(s) {
 		s.awaitsDirectory.Store(true)
 		p.sendPoll(s, p.mirror.CreateRequest())
 	}

@@ -22,15 +22,17 @@ type sentHeartbeat struct {
 }
 
 func (a *Agent) createHeartbeat(s *managerStream, read bool, now time.Time) *workerpb.Heartbeat {
-	s.lastHeartbeatNumber++
-	s.heartbeats[s.lastHeartbeatNumber%heartbeatWindow] = sentHeartbeat{
-		number: s.lastHeartbeatNumber, sentAt: now, read: read, followsFinalStatus: !a.finalStatusSentAt.IsZero(),
+	receiver := &a.peers[s.index]
+	receiver.lastHeartbeatNumber++
+	number := receiver.lastHeartbeatNumber
+	s.heartbeats[number%heartbeatWindow] = sentHeartbeat{
+		number: number, sentAt: now, read: read, followsFinalStatus: !a.finalStatusSentAt.IsZero(),
 	}
 	if s.waitingSince.IsZero() {
 		s.waitingSince = now
 	}
 	delay := min(max(s.replyDelay, now.Sub(s.waitingSince)), maxReportedReplyDelay)
-	heartbeat := &workerpb.Heartbeat{Number: s.lastHeartbeatNumber, Read: read, ReplyDelayMs: uint32(delay.Milliseconds())}
+	heartbeat := &workerpb.Heartbeat{Number: number, Read: read, ReplyDelayMs: uint32(delay.Milliseconds())}
 	if lacksEngine := a.launcher.traits.LacksEngine; lacksEngine != nil {
 		heartbeat.LacksEngine = lacksEngine.Load()
 	}
@@ -73,12 +75,16 @@ func (a *Agent) sendPoll(s *managerStream, poll *workerpb.DirectoryRequest) {
 	s.stream.Send(request)
 }
 
-// sendOverdueHeartbeat sends the heartbeat that no poll has carried in time, and returns s to the agent's timer.
+// sendOverdueHeartbeat sends the heartbeat that no poll has carried in time. Unless the path is congested, it returns s to the
+// agent's timer, which costs a further heartbeat.
 func (a *Agent) sendOverdueHeartbeat(s *managerStream) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	if now := time.Now(); a.streams[s.index] == s && now.Sub(s.polledHeartbeatAt) >= maxHeartbeatGap {
-		s.polledHeartbeatAt = time.Time{}
+		if s.polledHeartbeatAt = (time.Time{}); a.peers[s.index].congestion.isCongested(now) {
+			s.polledHeartbeatAt = now
+			s.heartbeatTimer.Reset(maxHeartbeatGap)
+		}
 		s.stream.Send(&workerpb.WorkerRequest{Heartbeat: a.createPeriodicHeartbeat(s, a.guard.CheckLease(now) == nil, now)})
 	}
 }
@@ -92,6 +98,9 @@ func (a *Agent) receiveHeartbeatReply(s *managerStream, reply *workerpb.Heartbea
 	}
 	*slot, a.dialErrors[s.index] = sentHeartbeat{}, nil
 	s.replyDelay, s.waitingSince = now.Sub(sent.sentAt), time.Time{}
+	if !sent.read {
+		a.peers[s.index].congestion.recordReply(s.replyDelay, now)
+	}
 	s.claimedCounter, s.clockMs, s.clockReceivedAt = reply.ChangeCounter, reply.ClockMs, now
 	a.peers[s.index].featureLevel, a.peers[s.index].isOrchestrationPaused = reply.FeatureLevel, reply.IsOrchestrationPaused
 	a.revocations.recordClaim(s.index, reply.RevokedAdministrators)
@@ -132,9 +141,9 @@ func (a *Agent) sendHeartbeats() {
 		if s == nil {
 			continue
 		}
-		// In the steady state, a stream whose heartbeats travel with polls needs no other one.
+		// In the steady state, a stream whose heartbeats travel with polls needs no other one. A congested one gets no other.
 		isSteady := leaseError == nil && a.heartbeatInterval == streampb.HeartbeatInterval && a.finalStatusSentAt.IsZero()
-		if !isSteady || s.polledHeartbeatAt.IsZero() {
+		if s.polledHeartbeatAt.IsZero() || !isSteady && !a.peers[s.index].congestion.isCongested(now) {
 			s.stream.Send(&workerpb.WorkerRequest{Heartbeat: a.createPeriodicHeartbeat(s, leaseError == nil, now)})
 		}
 	}

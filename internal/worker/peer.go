@@ -20,6 +20,10 @@ type peer struct {
 	// expectedCopies is the number of accepted changes of which the manager may still send its own copy.
 	expectedCopies int
 
+	// lastHeartbeatNumber rises across streams, so the manager can tell a delayed heartbeat of a closed stream from a clone's.
+	lastHeartbeatNumber uint64
+	congestion          pathCongestion
+
 	// featureLevel and isOrchestrationPaused are from the manager's last heartbeat reply.
 	featureLevel          uint32
 	isOrchestrationPaused bool

@@ -32,8 +32,7 @@ type managerStream struct {
 	pushedShares  []*workerpb.PushedShare
 	shareRequests shareRequests
 
-	lastHeartbeatNumber uint64
-	heartbeats          [heartbeatWindow]sentHeartbeat
+	heartbeats [heartbeatWindow]sentHeartbeat
 	// polledHeartbeatAt is when a poll last carried a heartbeat. Unless it is zero, heartbeatTimer runs.
 	polledHeartbeatAt time.Time
 	heartbeatTimer    *time.Timer

@@ -14,7 +14,9 @@ import (
 
 const (
 	// lateHeartbeatDelay is how long after the next stream has opened a heartbeat of a closed one may still arrive.
-	lateHeartbeatDelay = 500 * time.Millisecond
+	// maxQueuedHeartbeatDelay replaces it for a heartbeat whose number precedes those of the next stream.
+	lateHeartbeatDelay      = 500 * time.Millisecond
+	maxQueuedHeartbeatDelay = streampb.LeaseDuration
 	// earlierStreamPollInterval is the time between the checks of waitForEarlierStream.
 	earlierStreamPollInterval = 10 * time.Millisecond
 )
@@ -23,7 +25,17 @@ func (w *workerStream) recordHeartbeatTime(now time.Time) {
 	w.lastHeartbeatOffset.Store(int64(now.Sub(w.openedAt)))
 }
 
-// waitForEarlierStream returns once the worker has no other stream with the same instance ID that could support a lease.
+// getMaxHeartbeatDelay returns how long after the opening of next the last heartbeat of w can have arrived, if both are of one agent.
+// An overloaded concentrator or trunk delays heartbeats by seconds. An agent of release 0.5.0 begins each stream with number 1.
+func (w *workerStream) getMaxHeartbeatDelay(next *workerStream) time.Duration {
+	if w.lastHeartbeatNumber.Load() < next.firstHeartbeatNumber {
+		return maxQueuedHeartbeatDelay
+	}
+	return lateHeartbeatDelay
+}
+
+// waitForEarlierStream returns once the worker has no other stream with the same instance ID that could support a lease,
+// or only one on a silent trunk. The registration of worker closes that stream.
 // It returns witness.ErrDuplicateAgent if such a stream is in use.
 func (d *Dispatcher) waitForEarlierStream(ctx context.Context, worker *workerStream) error {
 	worker.openedAt = time.Now()
@@ -33,9 +45,9 @@ func (d *Dispatcher) waitForEarlierStream(ctx context.Context, worker *workerStr
 			return nil
 		}
 		switch lastHeartbeatAt := earlier.openedAt.Add(time.Duration(earlier.lastHeartbeatOffset.Load())); {
-		case time.Since(lastHeartbeatAt) >= streampb.LeaseDuration:
+		case time.Since(lastHeartbeatAt) >= streampb.LeaseDuration || earlier.trunkStream != nil && earlier.trunkStream.IsTrunkSilent():
 			return nil
-		case lastHeartbeatAt.Sub(worker.openedAt) > lateHeartbeatDelay:
+		case lastHeartbeatAt.Sub(worker.openedAt) > earlier.getMaxHeartbeatDelay(worker):
 			d.config.Witness.RecordDuplicateAgent(worker.stream.PeerKey(), time.Now())
 			return witness.ErrDuplicateAgent
 		}

@@ -54,7 +54,7 @@ func (d *Dispatcher) ServeConcentrator(ctx context.Context, connection transport
 			return d.startReplicaSource(ctx, stream, epoch, &sessions)
 		}
 		// The end of the epoch closes the whole trunk.
-		worker := &workerStream{stream: stream, epoch: epoch, endEpoch: func(*certificate.Trust) {}}
+		worker := &workerStream{stream: stream, trunkStream: stream, epoch: epoch, endEpoch: func(*certificate.Trust) {}}
 		sessions.Add(1)
 		served := &concentratedWorker{session: d.newSession(ctx, worker), stream: stream, openSessions: &sessions}
 		if d.config.InterceptStream != nil {

@@ -94,6 +94,7 @@ func (s *session) admit() (err error) {
 		return errors.New("the stream has been refused")
 	case s.removed == nil:
 		s.stopCloseTimer()
+		s.worker.firstHeartbeatNumber = s.request.message.Heartbeat.GetNumber()
 		err = s.dispatcher.admitAgent(s.ctx, s.worker, s.request.message.Agent)
 	}
 	s.isAdmitted = err == nil
@@ -160,6 +161,7 @@ func (s *session) handleWorkerRequest(request *workerpb.WorkerRequest) error {
 		}
 		d.config.Metrics.Heartbeats.Inc()
 		now := time.Now()
+		worker.lastHeartbeatNumber.Store(heartbeat.Number)
 		worker.recordHeartbeatTime(now)
 		if err := d.config.Witness.RecordHeartbeat(worker.stream.PeerKey(), worker.instanceID, heartbeat, now); err != nil {
 			return err

@@ -13,6 +13,7 @@ import (
 	"github.com/quorate/quorate/internal/wire/delta"
 	"github.com/quorate/quorate/internal/wire/link"
 	"github.com/quorate/quorate/internal/wire/streampb"
+	"github.com/quorate/quorate/internal/wire/trunk"
 	"github.com/quorate/quorate/internal/wire/workerpb"
 )
 
@@ -26,10 +27,12 @@ type sender interface {
 // workerStream is the stream of one worker, in one epoch.
 type workerStream struct {
 	stream sender
-	index  uint32
-	epoch  uint64
-	relays relayTable
-	probes confirmationProbes
+	// trunkStream is nil if the worker has its own connection.
+	trunkStream *trunk.Stream
+	index       uint32
+	epoch       uint64
+	relays      relayTable
+	probes      confirmationProbes
 	// endEpoch ends the stream after a reconfiguration.
 	endEpoch func(*certificate.Trust)
 	// instanceID is that of the workerpb.AgentDescription.
@@ -39,6 +42,9 @@ type workerStream struct {
 	// openedAt is set before the stream is registered. lastHeartbeatOffset is the time.Duration from then to its last heartbeat, or 0.
 	openedAt            time.Time
 	lastHeartbeatOffset atomic.Int64
+	// firstHeartbeatNumber is set before the stream is registered.
+	firstHeartbeatNumber uint64
+	lastHeartbeatNumber  atomic.Uint64
 	// These belong to the stream's session. See collectAssignmentCredit.
 	creditedChangeCounter, creditedTaskID uint64
 

@@ -103,10 +103,6 @@ func (l *concentratorList) closeSuccessor() {
 	}
 }
 
-func (d *dialer) dialConcentrator(ctx context.Context, address string) (transport.Stream, error) {
-	return d.config.Network.Dial(transport.WithConcentratorDial(ctx, d.index), address, d.config.Channel, d.key)
-}
-
 // startRebalancing spreads the fleet over the concentrators that have returned, or were only slow. From time to time it dials one at
 // random, and closes the connection on path only if manager has signed that handshake, which then carries the next stream.
 func (d *dialer) startRebalancing(ctx context.Context, path handshake, manager *api.Manager) {

@@ -12,6 +12,8 @@ const (
 	// those it dials the manager itself. With the 3.5 s in which it detects a silent concentrator, that is within the heartbeat timeout.
 	pathDelay          = time.Second
 	fallbackPathDelays = 2
+	// congestedSearchDelay postpones that search while Config.IsCongested holds, until the path's last reply supports no lease any more.
+	congestedSearchDelay = 2500 * time.Millisecond
 	// startPathDelay replaces pathDelay in a starting fleet. It is the longest wait in a concentrator's queue.
 	startPathDelay = 3 * time.Second
 	// maxFallbackBackoff bounds the time between a worker's attempts on a fallback path. A manager that starts without its

@@ -36,6 +36,8 @@ type Config struct {
 	OnError func(index int, err error)
 	// ListForwarders returns the managers that may carry the connection to the unreachable manager target. Optional.
 	ListForwarders func(target int) []int
+	// IsCongested reports whether recent replies of manager index were late, so that an overload may explain a silence. Optional.
+	IsCongested func(index int) bool
 	// HasTasks gives a restarted worker the short backoff of one that has had a stream, because the longer one would get it evicted.
 	HasTasks bool
 	// Concentrators holds what OnConcentrators or a join token has said. Maintain reads it only at its start. Optional.
@@ -119,6 +121,8 @@ type dialer struct {
 	connection transport.Stream
 	address    string
 	key        *certificate.PrivateKey
+	// replacement is the greeted path for which a silent connection has been closed, until openStream takes it.
+	replacement handshake
 	// isForwarded is set if another manager carries connection.
 	isForwarded bool
 	// expiryTimer closes a connection that has outlived the epoch of its TLS handshake.
@@ -156,6 +160,11 @@ func (d *dialer) closeConnection() {
 
 // maintainStream redials until ctx ends. It passes a *ReconfigurationError to endEpoch.
 func (d *dialer) maintainStream(ctx context.Context, trust *certificate.Trust, endEpoch context.CancelCauseFunc) {
+	defer func() {
+		if stream := d.takeReplacement().stream; stream != nil {
+			stream.Close()
+		}
+	}()
 	for backoff := minBackoff; ; backoff *= 2 {
 		err := d.openStream(ctx, trust)
 		backoff = d.limitBackoff(backoff, err)
@@ -164,7 +173,7 @@ func (d *dialer) maintainStream(ctx context.Context, trust *certificate.Trust, e
 			openedAt := time.Now()
 			d.hasConnected = true
 			d.recordStream()
-			if end := d.serveStream(ctx, trust.Current()); end != nil {
+			if end := d.serveStream(ctx, trust, endEpoch); end != nil {
 				if ctx.Err() == nil {
 					err = checkReconfigurations(trust, end.Reconfigurations)
 				}
@@ -180,10 +189,11 @@ func (d *dialer) maintainStream(ctx context.Context, trust *certificate.Trust, e
 		} else {
 			d.reportError(ctx, err, endEpoch)
 		}
-		if !isRestarting {
+		isReplaced := d.replacement.stream != nil
+		if isReplaced || !isRestarting {
 			d.closeConnection()
 		}
-		if !d.sleepBeforeDial(ctx, backoff) {
+		if ctx.Err() != nil || !isReplaced && !d.sleepBeforeDial(ctx, backoff) {
 			d.closeConnection()
 			return
 		}
@@ -198,27 +208,42 @@ func (d *dialer) reportError(ctx context.Context, err error, endEpoch context.Ca
 	}
 }
 
-// openStream greets the manager on the kept connection, or on a new one.
-func (d *dialer) openStream(ctx context.Context, trust *certificate.Trust) (err error) {
-	managers, sent := trust.Current(), greeting{trust: trust, supportsRebinding: true, concentrators: d.concentrators}
-	var addresses []string
-	sent.listedAddresses = &addresses
-	defer func() {
-		if err == nil {
-			d.config.OnConcentrators(d.address, d.concentrators.selectHints(addresses))
-		}
-	}()
-	if d.connection == nil {
-		manager := managers.Set().Managers[d.index]
+// createGreeting returns a greeting that stores the concentrators of the Welcome in listedAddresses.
+func (d *dialer) createGreeting(trust *certificate.Trust, listedAddresses *[]string) greeting {
+	return greeting{trust: trust, supportsRebinding: true, concentrators: d.concentrators, listedAddresses: listedAddresses}
+}
+
+// openConnection sets d.connection to a new one, on which the manager has accepted the greeting.
+func (d *dialer) openConnection(ctx context.Context, trust *certificate.Trust) error {
+	manager, path := trust.Current().Set().Managers[d.index], d.takeReplacement()
+	if path.stream == nil {
 		if d.concentrators != nil && d.address != manager.Address {
 			// The concentrators belong to the manager that this one has replaced.
 			d.concentrators.closeSuccessor()
 			d.concentrators, d.outage = newConcentratorList(d.config.Channel, nil), outage{}
 		}
 		d.address, d.key = manager.Address, d.config.GetKey()
-		d.connection, err = d.dialAnyPath(ctx, sent)
-		return err
+		path = d.dialAnyPath(ctx, trust)
 	}
+	if d.connection, d.isForwarded = path.stream, path.isForwarded; path.err == nil && d.concentrators.hasAddresses() {
+		d.concentrators.closeSuccessor()
+		d.startRebalancing(ctx, path, manager)
+	}
+	return path.err
+}
+
+// openStream greets the manager on the kept connection, or on a new one.
+func (d *dialer) openStream(ctx context.Context, trust *certificate.Trust) (err error) {
+	if d.connection == nil {
+		return d.openConnection(ctx, trust)
+	}
+	var addresses []string
+	managers, sent := trust.Current(), d.createGreeting(trust, &addresses)
+	defer func() {
+		if err == nil {
+			d.config.OnConcentrators(d.address, d.concentrators.selectHints(addresses))
+		}
+	}()
 	peerKey := d.connection.PeerKey()
 	hasCurrentKey := bytes.Equal(peerKey[:], managers.Set().Managers[d.index].SigningKey)
 	if d.expiryTimer == nil && !hasCurrentKey {
@@ -236,7 +261,7 @@ func (d *dialer) openStream(ctx context.Context, trust *certificate.Trust) (err 
 }
 
 // serveStream calls Config.Serve. It returns the manager's streampb.EpochEnd if the connection can carry another stream.
-func (d *dialer) serveStream(ctx context.Context, managers *certificate.Managers) *streampb.EpochEnd {
+func (d *dialer) serveStream(ctx context.Context, trust *certificate.Trust, endEpoch context.CancelCauseFunc) *streampb.EpochEnd {
 	// Close may be called after this function has returned, so it reads a copy of the dialer.
 	dialerCopy := *d
 	stream := &dialerStream{
@@ -252,11 +277,12 @@ func (d *dialer) serveStream(ctx context.Context, managers *certificate.Managers
 		}
 	})
 	stop := context.AfterFunc(ctx, interrupt)
+	stopWatching := d.watchSilence(trust, func(err error) { d.reportError(ctx, err, endEpoch) })
 	err := panics.Call(func() error {
-		d.config.Serve(ctx, managers, d.index, stream)
+		d.config.Serve(ctx, trust.Current(), d.index, stream)
 		return nil
 	})
-	if err != nil {
+	if stopWatching(); err != nil {
 		d.config.OnError(d.index, err)
 	}
 	if !stop() {

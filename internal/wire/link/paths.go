@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/quorate/quorate/api"
+	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/wire/transport"
 )
 
@@ -56,18 +57,23 @@ type pathSearch struct {
 	err error
 }
 
-// dialAnyPath opens a connection to the manager at d.index.
-func (d *dialer) dialAnyPath(ctx context.Context, sent greeting) (transport.Stream, error) {
-	stream, err := d.searchPaths(ctx, sent)
-	if errors.Is(err, errReferred) && d.concentrators.canDial() {
-		return d.searchPaths(ctx, sent)
+// dialAnyPath opens and greets a connection to the manager at d.index. The result has either a stream or an error.
+func (d *dialer) dialAnyPath(ctx context.Context, trust *certificate.Trust) handshake {
+	var addresses []string
+	sent := d.createGreeting(trust, &addresses)
+	path := d.searchPaths(ctx, sent)
+	if errors.Is(path.err, errReferred) && d.concentrators.canDial() {
+		path = d.searchPaths(ctx, sent)
 	}
-	return stream, err
+	if path.err == nil {
+		d.config.OnConcentrators(d.address, d.concentrators.selectHints(addresses))
+	}
+	return path
 }
 
 // searchPaths dials one concentrator after the other, each when the previous one has failed or taken a path delay. It dials the
 // manager when they are used up, or the outage has lasted fallbackPathDelays. From then on, a search waits for only one concentrator.
-func (d *dialer) searchPaths(ctx context.Context, sent greeting) (transport.Stream, error) {
+func (d *dialer) searchPaths(ctx context.Context, sent greeting) handshake {
 	s := &pathSearch{
 		dialer: d, sent: sent, manager: sent.trust.Current().Set().Managers[d.index], epochDone: ctx.Done(), handshakes: make(chan handshake), err: errNoPathDue,
 	}
@@ -83,7 +89,8 @@ func (d *dialer) searchPaths(ctx context.Context, sent greeting) (transport.Stre
 	for s.startNextPath(dialCtx); s.pendingCount > 0 || s.startForwardedPath(dialCtx); {
 		select {
 		case <-ctx.Done():
-			return nil, ctx.Err()
+			s.chargeCancelledDials()
+			return handshake{err: ctx.Err()}
 		case <-ticker.C:
 			s.hasWaited = s.hasWaited || time.Since(d.outage.startedAt) >= fallbackPathDelays*delay
 			s.startNextPath(dialCtx)
@@ -100,15 +107,15 @@ func (d *dialer) searchPaths(ctx context.Context, sent greeting) (transport.Stre
 			}
 			// A manager without room for the worker refers it to the concentrators, whose handshakes may yet complete.
 			if hasReachedManager(err) && (!isRefusedFallback || s.pendingCount == 0) {
-				s.finishSearch(ctx, path, err)
-				d.isForwarded = path.isForwarded
-				return keepIfAccepted(path.stream, err)
+				s.finishSearch(path, err)
+				path.stream, path.err = keepIfAccepted(path.stream, err)
+				return path
 			}
 			s.startNextPath(dialCtx)
 		}
 	}
-	s.finishSearch(ctx, handshake{}, s.err)
-	return nil, s.err
+	s.finishSearch(handshake{}, s.err)
+	return handshake{err: s.err}
 }
 
 // getPathDelay lets the handshakes of a starting fleet overlap less, because further ones would only add to an overload.
@@ -227,21 +234,24 @@ func (s *pathSearch) greetOnPath(ctx context.Context, path handshake) error {
 }
 
 // finishSearch prepares the concentrators for the next search, after the greeting on path has ended with err.
-func (s *pathSearch) finishSearch(ctx context.Context, path handshake, err error) {
+func (s *pathSearch) finishSearch(path handshake, err error) {
 	if s.concentrators != nil && err == nil {
 		s.concentrators.isBypassed = path.concentrator == ""
 	}
 	if !s.concentrators.hasAddresses() {
 		return
 	}
-	// The cancelled dials count as failed.
-	s.concentrators.failedDials.AllowN(time.Now(), min(s.pendingCount, int(s.concentrators.failedDials.Tokens())))
+	s.chargeCancelledDials()
 	if err == nil || len(s.concentrators.untried) == 0 {
 		// If the connection breaks, its concentrator may be frozen or cut off, so the next search omits that.
 		s.concentrators.startRound(path.concentrator)
 	}
-	if err == nil {
-		s.startRebalancing(ctx, path, s.manager)
+}
+
+// chargeCancelledDials counts the pending dials as failed.
+func (s *pathSearch) chargeCancelledDials() {
+	if s.concentrators.hasAddresses() {
+		s.concentrators.failedDials.AllowN(time.Now(), min(s.pendingCount, int(s.concentrators.failedDials.Tokens())))
 	}
 }
 

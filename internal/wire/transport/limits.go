@@ -101,7 +101,7 @@ const (
 	maxParityShards = 3
 	// maxPendingGroups bounds the groups that a receiver holds. It divides 2^32.
 	maxPendingGroups = 512
-	// concentratorReplyTimeout is how long after a keepalive was due a worker leaves a silent concentrator, while it still has its lease.
+	// concentratorReplyTimeout is how long after a keepalive was due a worker looks for another path than a silent concentrator, while it still has its lease.
 	concentratorReplyTimeout = time.Second
 	// laneIdleTimeout bounds the life of an unused lane.
 	laneIdleTimeout = time.Hour

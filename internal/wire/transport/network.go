@@ -117,6 +117,7 @@ func (n *network) dialWire(ctx context.Context, address string, channel Channel,
 		}
 		return nil, peerKey, fmt.Errorf("open %s stream to %s: %w", channel, address, err)
 	}
+	dialed.observeSilence(ctx, &n.limits)
 	return newWire(connection, nil), peerKey, nil
 }
 

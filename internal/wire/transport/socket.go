@@ -22,6 +22,9 @@ type socket struct {
 	interrupted atomic.Bool
 	closed      chan struct{}
 	closeOnce   sync.Once
+	// onSilence, if set, can extend idleTimeout to maxSilence.
+	onSilence  SilenceFunc
+	maxSilence time.Duration
 
 	// prefetched is input that a pooledReader has read ahead. Read returns nothing else while isNonBlocking is set.
 	prefetched    []byte
@@ -102,11 +105,9 @@ func (s *socket) Read(buffer []byte) (int, error) {
 	if s.unmatchedBytes > maxUnmatchedBytes {
 		return 0, errRecordsWithoutData
 	}
-	deadline := time.Now().Add(s.idleTimeout)
-	count, err := s.readUntil(buffer, deadline)
-	if s.isIdleTimeout(err) && time.Since(deadline) >= minStallDuration {
-		// This process has not run at the deadline, so the peer's data may be in the kernel's queues.
-		count, err = s.readUntil(buffer, time.Now().Add(stallGracePeriod))
+	count, err := s.readWithin(buffer, s.idleTimeout)
+	if s.isIdleTimeout(err) && s.onSilence != nil {
+		count, err = s.extendRead(buffer, err)
 	}
 	if s.isHandshaking {
 		s.handshakeBytes += count
@@ -116,6 +117,16 @@ func (s *socket) Read(buffer []byte) (int, error) {
 	if s.isIdleTimeout(err) {
 		s.discardUnsentOnClose()
 		err = fmt.Errorf("no data from %s for %s: %w", s.RemoteAddr(), s.idleTimeout, os.ErrDeadlineExceeded)
+	}
+	return count, err
+}
+
+func (s *socket) readWithin(buffer []byte, timeout time.Duration) (int, error) {
+	deadline := time.Now().Add(timeout)
+	count, err := s.readUntil(buffer, deadline)
+	if s.isIdleTimeout(err) && time.Since(deadline) >= minStallDuration {
+		// This process has not run at the deadline, so the peer's data may be in the kernel's queues.
+		return s.readUntil(buffer, time.Now().Add(stallGracePeriod))
 	}
 	return count, err
 }

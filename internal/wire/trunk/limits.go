@@ -12,8 +12,8 @@ const (
 	// no urgent frame. A frame on an idle trunk leaves at once.
 	batchInterval         = time.Millisecond
 	deferredBatchInterval = 5 * time.Millisecond
-	// Each end sends a frame in every keepaliveInterval, and ends the trunk after maxSilentIntervals without one. A worker
-	// that has left a frozen concentrator thus finds its earlier stream closed.
+	// Each end sends a frame in every keepaliveInterval, and counts as silent after maxSilentIntervals without one. That
+	// precedes the next stream of a worker that has left a frozen concentrator.
 	keepaliveInterval  = 250 * time.Millisecond
 	maxSilentIntervals = 8
 	// fullBatchBytes is the size from which a batch leaves at once.

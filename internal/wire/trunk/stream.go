@@ -51,6 +51,9 @@ type Stream struct {
 // PeerKey returns the worker's key, as the concentrator has stated it.
 func (s *Stream) PeerKey() certificate.PublicKey { return s.key }
 
+// IsTrunkSilent reports whether the other end of the trunk is frozen, cut off or overloaded.
+func (s *Stream) IsTrunkSilent() bool { return s.trunk.silentIntervals.Load() > maxSilentIntervals }
+
 // Send queues message, and never blocks. If the worker's key holds too many bytes, the stream ends instead.
 func (s *Stream) Send(message api.Message) {
 	size := message.SizeVT()

@@ -86,11 +86,11 @@ func (t *Trunk) Run(ctx context.Context, manager *Manager) error {
 	var sender sync.WaitGroup
 	defer sender.Wait()
 	defer t.endStreams()
-	ctx, cancel := context.WithCancelCause(ctx)
-	defer cancel(nil)
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
 	context.AfterFunc(ctx, t.connection.Close)
 	sender.Go(func() { t.sendBatches(ctx) })
-	sender.Go(func() { cancel(t.watchPeer(ctx)) })
+	sender.Go(func() { t.watchPeer(ctx) })
 	var received transport.Encoded
 	for {
 		err := t.connection.Receive(&received)
@@ -108,15 +108,13 @@ func (t *Trunk) Run(ctx context.Context, manager *Manager) error {
 	}
 }
 
-// watchPeer sends keepalives until the other end is silent. It counts ticks, so a pause of this process counts as one.
-func (t *Trunk) watchPeer(ctx context.Context) error {
+// watchPeer sends keepalives, and measures the silence of the other end. It counts ticks, so a pause of this process counts as one.
+// Only the connection's idle timeout ends a silent trunk, because the restart of all streams would add to an overload.
+func (t *Trunk) watchPeer(ctx context.Context) {
 	for wait.Sleep(ctx, keepaliveInterval) == nil {
-		if t.silentIntervals.Add(1) > maxSilentIntervals {
-			return fmt.Errorf("the other end of the trunk has been silent for %s", maxSilentIntervals*keepaliveInterval)
-		}
+		t.silentIntervals.Add(1)
 		t.addFrame(frame{kind: kindKeepalive})
 	}
-	return nil
 }
 
 // Open starts a stream for the worker with key. The first message to handler is the manager's streampb.Welcome.

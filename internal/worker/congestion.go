@@ -1,0 +1,46 @@
+package worker
+
+import "time"
+
+// A heartbeat's reply passes every queue between the worker and its manager, so its delay shows an overload wherever that is. The
+// worker then omits most polls on that path, and is slower to replace it. A faulty manager causes that only for its own path.
+
+const (
+	// Each reply that takes more than maxTimelyReplyDelay, which allows for one retransmission, adds congestionFactor times the
+	// excess to the time for which its path counts as congested, up to maxCongestionDuration.
+	maxTimelyReplyDelay   = 300 * time.Millisecond
+	congestionFactor      = 20
+	maxCongestionDuration = 30 * time.Second
+	// One in congestedPollDivisor of the polls for congested paths is sent. It has no factor in common with the number of those
+	// paths, so they take turns.
+	congestedPollDivisor = 5
+)
+
+// pathCongestion estimates the congestion of the path to one manager.
+type pathCongestion struct{ endsAt time.Time }
+
+func (c *pathCongestion) isCongested(now time.Time) bool { return now.Before(c.endsAt) }
+
+// recordReply must not get the response to a read, which also waits for commits.
+func (c *pathCongestion) recordReply(delay time.Duration, now time.Time) {
+	if delay > maxTimelyReplyDelay {
+		remaining := max(c.endsAt.Sub(now), 0)
+		c.endsAt = now.Add(min(remaining+congestionFactor*(delay-maxTimelyReplyDelay), maxCongestionDuration))
+	}
+}
+
+// isCongested is link.Config.IsCongested.
+func (a *Agent) isCongested(index int) bool {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	return a.peers[index].congestion.isCongested(time.Now())
+}
+
+// admitPoll reports whether s gets the poll whose turn it is. No other manager gets it instead, since that would move the overload.
+func (p *directoryPoller) admitPoll(s *managerStream) bool {
+	if !p.isCongested(s.index) {
+		return true
+	}
+	p.congestedPollCount++
+	return p.congestedPollCount%congestedPollDivisor == 0
+}
