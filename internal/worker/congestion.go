@@ -1,15 +1,17 @@
 package worker
 
-import "time"
+import (
+	"time"
+
+	"github.com/quorate/quorate/internal/wire/streampb"
+)
 
 // A heartbeat's reply passes every queue between the worker and its manager, so its delay shows an overload wherever that is. The
 // worker then omits most polls on that path, and is slower to replace it. A faulty manager causes that only for its own path.
 
 const (
-	// Each reply that takes more than maxTimelyReplyDelay, which allows for one retransmission, adds congestionFactor times the
-	// excess to the time for which its path counts as congested, up to maxCongestionDuration.
-	maxTimelyReplyDelay   = 300 * time.Millisecond
-	congestionFactor      = 20
+	// Each late reply adds congestionFactor times its delay to the time for which its path counts as congested, up to maxCongestionDuration.
+	congestionFactor      = 10
 	maxCongestionDuration = 30 * time.Second
 	// One in congestedPollDivisor of the polls for congested paths is sent. It has no factor in common with the number of those
 	// paths, so they take turns.
@@ -23,9 +25,9 @@ func (c *pathCongestion) isCongested(now time.Time) bool { return now.Before(c.e
 
 // recordReply must not get the response to a read, which also waits for commits.
 func (c *pathCongestion) recordReply(delay time.Duration, now time.Time) {
-	if delay > maxTimelyReplyDelay {
+	if delay >= streampb.LateReplyDelay {
 		remaining := max(c.endsAt.Sub(now), 0)
-		c.endsAt = now.Add(min(remaining+congestionFactor*(delay-maxTimelyReplyDelay), maxCongestionDuration))
+		c.endsAt = now.Add(min(remaining+congestionFactor*delay, maxCongestionDuration))
 	}
 }
 

@@ -41,7 +41,7 @@ const (
 	// A heartbeat reply that takes lateReplyDelay is late. While the last reply to most workers was,
 	// overloadHeartbeatTimeout replaces streampb.HeartbeatTimeout. While that to minLateWorkers, and
 	// 1/lateWorkerDivisor of the fleet, was, lateGroupHeartbeatTimeout replaces it for those workers.
-	lateReplyDelay            = time.Second
+	lateReplyDelay            = streampb.LateReplyDelay
 	overloadHeartbeatTimeout  = 10 * time.Minute
 	minLateWorkers            = 2
 	lateWorkerDivisor         = 8

@@ -9,6 +9,8 @@ const MaxReplicaRequests = 4
 const (
 	// HeartbeatInterval is the time between a worker's heartbeats.
 	HeartbeatInterval = 2 * time.Second
+	// LateReplyDelay is the time from which the reply to a heartbeat is late, and a sign of an overload.
+	LateReplyDelay = time.Second
 	// ReplicaInterval is the least time between two versions of a concentrator's replica of the directory.
 	ReplicaInterval = 50 * time.Millisecond
 	// LeaseDuration is how long after sending a heartbeat a worker may rely on its replies.
