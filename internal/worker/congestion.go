@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/quorate/quorate/internal/wire/streampb"
+	"github.com/quorate/quorate/internal/wire/workerpb"
 )
 
 // A heartbeat's reply passes every queue between the worker and its manager, so its delay shows an overload wherever that is. The
@@ -40,9 +41,30 @@ func (a *Agent) isCongested(index int) bool {
 
 // admitPoll reports whether s gets the poll whose turn it is. No other manager gets it instead, since that would move the overload.
 func (p *directoryPoller) admitPoll(s *managerStream) bool {
-	if !p.isCongested(s.index) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if !p.isStreamCongested(s, time.Now()) {
 		return true
 	}
 	p.congestedPollCount++
 	return p.congestedPollCount%congestedPollDivisor == 0
+}
+
+// isStreamCongested also holds while a reply on s is overdue.
+func (a *Agent) isStreamCongested(s *managerStream, now time.Time) bool {
+	return a.peers[s.index].congestion.isCongested(now) || !s.waitingSince.IsZero() && now.Sub(s.waitingSince) >= streampb.LateReplyDelay
+}
+
+// sendDeferrable sends request on s, or on a congested path together with the next heartbeat.
+func (a *Agent) sendDeferrable(s *managerStream, request *workerpb.WorkerRequest) {
+	if s.deferredRequests = append(s.deferredRequests, request); !a.isStreamCongested(s, time.Now()) {
+		s.sendDeferredRequests()
+	}
+}
+
+func (s *managerStream) sendDeferredRequests() {
+	for _, request := range s.deferredRequests {
+		s.stream.Send(request)
+	}
+	s.deferredRequests = nil
 }

@@ -22,6 +22,7 @@ type sentHeartbeat struct {
 }
 
 func (a *Agent) createHeartbeat(s *managerStream, read bool, now time.Time) *workerpb.Heartbeat {
+	s.sendDeferredRequests()
 	receiver := &a.peers[s.index]
 	receiver.lastHeartbeatNumber++
 	number := receiver.lastHeartbeatNumber
@@ -81,7 +82,7 @@ func (a *Agent) sendOverdueHeartbeat(s *managerStream) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	if now := time.Now(); a.streams[s.index] == s && now.Sub(s.polledHeartbeatAt) >= maxHeartbeatGap {
-		if s.polledHeartbeatAt = (time.Time{}); a.peers[s.index].congestion.isCongested(now) {
+		if s.polledHeartbeatAt = (time.Time{}); a.isStreamCongested(s, now) {
 			s.polledHeartbeatAt = now
 			s.heartbeatTimer.Reset(maxHeartbeatGap)
 		}
@@ -143,7 +144,7 @@ func (a *Agent) sendHeartbeats() {
 		}
 		// In the steady state, a stream whose heartbeats travel with polls needs no other one. A congested one gets no other.
 		isSteady := leaseError == nil && a.heartbeatInterval == streampb.HeartbeatInterval && a.finalStatusSentAt.IsZero()
-		if s.polledHeartbeatAt.IsZero() || !isSteady && !a.peers[s.index].congestion.isCongested(now) {
+		if s.polledHeartbeatAt.IsZero() || !isSteady && !a.isStreamCongested(s, now) {
 			s.stream.Send(&workerpb.WorkerRequest{Heartbeat: a.createPeriodicHeartbeat(s, leaseError == nil, now)})
 		}
 	}

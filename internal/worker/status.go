@@ -104,7 +104,7 @@ func (a *Agent) sendStatus() {
 	request := &workerpb.WorkerRequest{Status: batch.createStatus(batch.statusUpdates)}
 	for _, s := range a.streams {
 		if s != nil {
-			s.stream.Send(request)
+			a.sendDeferrable(s, request)
 		}
 	}
 	batch.statusUpdates, batch.sentChangeCounter = nil, batch.changeCounter

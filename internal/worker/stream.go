@@ -31,6 +31,8 @@ type managerStream struct {
 	// pushedShares came with an assignment update that reconcile has yet to act on.
 	pushedShares  []*workerpb.PushedShare
 	shareRequests shareRequests
+	// deferredRequests wait for the next heartbeat.
+	deferredRequests []*workerpb.WorkerRequest
 
 	heartbeats [heartbeatWindow]sentHeartbeat
 	// polledHeartbeatAt is when a poll last carried a heartbeat. Unless it is zero, heartbeatTimer runs.
@@ -86,7 +88,7 @@ func (a *Agent) serveManager(ctx context.Context, _ *certificate.Managers, index
 			return
 		}
 		isExpected := true
-		if err = s.receiveDeltaAndProbe(response); err == nil {
+		if err = a.receiveDeltaAndProbe(s, response); err == nil {
 			isExpected, err = a.receiveAssignmentAndHeartbeat(s, response)
 		}
 		a.queueDirectoryUpdate(s, response)
@@ -118,10 +120,12 @@ func (a *Agent) serveManager(ctx context.Context, _ *certificate.Managers, index
 }
 
 // receiveDeltaAndProbe replaces the delta of response with the whole assignment update, and echoes its probe.
-func (s *managerStream) receiveDeltaAndProbe(response *workerpb.WorkerResponse) error {
+func (a *Agent) receiveDeltaAndProbe(s *managerStream, response *workerpb.WorkerResponse) error {
 	err := s.deltaBase.Expand(response, guard.MaxAssignmentBytes)
 	if err == nil && response.Probe != 0 {
-		s.stream.Send(&workerpb.WorkerRequest{ProbeReply: response.Probe})
+		a.mutex.Lock()
+		defer a.mutex.Unlock()
+		a.sendDeferrable(s, &workerpb.WorkerRequest{ProbeReply: response.Probe})
 	}
 	return err
 }
