@@ -254,7 +254,7 @@ func (a *Agent) Run(parent context.Context) error {
 		},
 		Serve:           a.serveManager,
 		ListForwarders:  a.listForwarders,
-		IsCongested:     a.isCongested,
+		HasLateReplies:  a.hasLateReplies,
 		HasTasks:        len(records) > 0,
 		Concentrators:   a.concentratorsFile.hints,
 		OnConcentrators: a.recordConcentrators,

@@ -7,8 +7,9 @@ import (
 	"github.com/quorate/quorate/internal/wire/workerpb"
 )
 
-// A heartbeat's reply passes every queue between the worker and its manager, so its delay shows an overload wherever that is. The
-// worker then omits most polls on that path, and is slower to replace it. A faulty manager causes that only for its own path.
+// A heartbeat's reply passes every queue between the worker and its manager, so its delay shows an overload wherever that is. TCP does
+// not relieve a path that thousands of workers share, because each needs less than the smallest window. A worker therefore sends little
+// more than its heartbeats on a congested path, and is slower to replace it. A faulty manager can cause that only for its own path.
 
 const (
 	// Each late reply adds congestionFactor times its delay to the time for which its path counts as congested, up to maxCongestionDuration.
@@ -19,49 +20,47 @@ const (
 	congestedPollDivisor = 5
 )
 
-// pathCongestion estimates the congestion of the path to one manager.
-type pathCongestion struct{ endsAt time.Time }
-
-func (c *pathCongestion) isCongested(now time.Time) bool { return now.Before(c.endsAt) }
-
-// recordReply must not get the response to a read, which also waits for commits.
-func (c *pathCongestion) recordReply(delay time.Duration, now time.Time) {
+// recordReplyDelay must not get the response to a read, which also waits for commits.
+func (p *peer) recordReplyDelay(delay time.Duration, now time.Time) {
 	if delay >= streampb.LateReplyDelay {
-		remaining := max(c.endsAt.Sub(now), 0)
-		c.endsAt = now.Add(min(remaining+congestionFactor*delay, maxCongestionDuration))
+		p.congestedUntil = now.Add(min(max(p.congestedUntil.Sub(now), 0)+congestionFactor*delay, maxCongestionDuration))
 	}
 }
 
-// isCongested is link.Config.IsCongested.
-func (a *Agent) isCongested(index int) bool {
+// hasLateReplies is link.Config.HasLateReplies.
+func (a *Agent) hasLateReplies(index int) bool {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	return a.peers[index].congestion.isCongested(time.Now())
+	return time.Now().Before(a.peers[index].congestedUntil)
+}
+
+// isCongested reports whether recent replies on the path of s were late, or the next one is overdue.
+func (a *Agent) isCongested(s *managerStream, now time.Time) bool {
+	return now.Before(a.peers[s.index].congestedUntil) || !s.waitingSince.IsZero() && now.Sub(s.waitingSince) >= streampb.LateReplyDelay
 }
 
 // admitPoll reports whether s gets the poll whose turn it is. No other manager gets it instead, since that would move the overload.
 func (p *directoryPoller) admitPoll(s *managerStream) bool {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if !p.isStreamCongested(s, time.Now()) {
+	if !p.isCongested(s, time.Now()) {
 		return true
 	}
 	p.congestedPollCount++
 	return p.congestedPollCount%congestedPollDivisor == 0
 }
 
-// isStreamCongested also holds while a reply on s is overdue.
-func (a *Agent) isStreamCongested(s *managerStream, now time.Time) bool {
-	return a.peers[s.index].congestion.isCongested(now) || !s.waitingSince.IsZero() && now.Sub(s.waitingSince) >= streampb.LateReplyDelay
-}
-
-// sendDeferrable sends request on s, or on a congested path together with the next heartbeat.
+// sendDeferrable sends request on s, or on a congested path together with the next heartbeat. That also delays the manager's next pushes.
 func (a *Agent) sendDeferrable(s *managerStream, request *workerpb.WorkerRequest) {
-	if s.deferredRequests = append(s.deferredRequests, request); !a.isStreamCongested(s, time.Now()) {
-		s.sendDeferredRequests()
+	if a.isCongested(s, time.Now()) {
+		s.deferredRequests = append(s.deferredRequests, request)
+		return
 	}
+	s.sendDeferredRequests()
+	s.stream.Send(request)
 }
 
+// sendDeferredRequests must precede each heartbeat and each status of the store, because managers rely on their order.
 func (s *managerStream) sendDeferredRequests() {
 	for _, request := range s.deferredRequests {
 		s.stream.Send(request)

@@ -82,7 +82,7 @@ func (a *Agent) sendOverdueHeartbeat(s *managerStream) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	if now := time.Now(); a.streams[s.index] == s && now.Sub(s.polledHeartbeatAt) >= maxHeartbeatGap {
-		if s.polledHeartbeatAt = (time.Time{}); a.isStreamCongested(s, now) {
+		if s.polledHeartbeatAt = (time.Time{}); a.isCongested(s, now) {
 			s.polledHeartbeatAt = now
 			s.heartbeatTimer.Reset(maxHeartbeatGap)
 		}
@@ -100,7 +100,10 @@ func (a *Agent) receiveHeartbeatReply(s *managerStream, reply *workerpb.Heartbea
 	*slot, a.dialErrors[s.index] = sentHeartbeat{}, nil
 	s.replyDelay, s.waitingSince = now.Sub(sent.sentAt), time.Time{}
 	if !sent.read {
-		a.peers[s.index].congestion.recordReply(s.replyDelay, now)
+		a.peers[s.index].recordReplyDelay(s.replyDelay, now)
+	}
+	if !a.isCongested(s, now) {
+		s.sendDeferredRequests()
 	}
 	s.claimedCounter, s.clockMs, s.clockReceivedAt = reply.ChangeCounter, reply.ClockMs, now
 	a.peers[s.index].featureLevel, a.peers[s.index].isOrchestrationPaused = reply.FeatureLevel, reply.IsOrchestrationPaused
@@ -144,7 +147,7 @@ func (a *Agent) sendHeartbeats() {
 		}
 		// In the steady state, a stream whose heartbeats travel with polls needs no other one. A congested one gets no other.
 		isSteady := leaseError == nil && a.heartbeatInterval == streampb.HeartbeatInterval && a.finalStatusSentAt.IsZero()
-		if s.polledHeartbeatAt.IsZero() || !isSteady && !a.isStreamCongested(s, now) {
+		if s.polledHeartbeatAt.IsZero() || !isSteady && !a.isCongested(s, now) {
 			s.stream.Send(&workerpb.WorkerRequest{Heartbeat: a.createPeriodicHeartbeat(s, leaseError == nil, now)})
 		}
 	}

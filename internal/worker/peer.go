@@ -22,7 +22,8 @@ type peer struct {
 
 	// lastHeartbeatNumber rises across streams, so the manager can tell a delayed heartbeat of a closed stream from a clone's.
 	lastHeartbeatNumber uint64
-	congestion          pathCongestion
+	// congestedUntil is in the future while recent replies of the manager were late.
+	congestedUntil time.Time
 
 	// featureLevel and isOrchestrationPaused are from the manager's last heartbeat reply.
 	featureLevel          uint32

@@ -8,6 +8,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/samber/lo"
+
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/secret"
@@ -33,6 +35,8 @@ type secretFetch struct {
 	shares        [certificate.ManagerCount][]byte
 	// payload has the certified digest.
 	payload *api.SecretPayload
+	// postponedAt holds the last reply of each manager with workerpb.SecretPostponedError.
+	postponedAt [certificate.ManagerCount]time.Time
 	// refusal is the newest error from a manager. It is unverified, and serves only as a hint.
 	refusal string
 
@@ -40,6 +44,11 @@ type secretFetch struct {
 	isDone bool
 	value  []byte
 	err    error
+}
+
+// isPostponed reports whether two managers, and so an honest one, have lately had no capacity for their replies.
+func (f *secretFetch) isPostponed(now time.Time) bool {
+	return lo.CountBy(f.postponedAt[:], func(instant time.Time) bool { return now.Sub(instant) < secretTimeout }) >= certificate.Witnesses
 }
 
 // fetchSecrets returns the fetch of each of references, and starts those that do not exist yet.
@@ -135,8 +144,8 @@ func (a *Agent) retryFetches(now time.Time) {
 		}
 	}
 	for _, fetch := range a.listPendingFetches() {
-		if leaseError != nil || bits.OnesCount32(fetch.askedManagers) < certificate.Quorum || a.isInTransit(fetch, now) {
-			// An outage of the managers fails no task, and neither does the wait behind other secrets.
+		if leaseError != nil || bits.OnesCount32(fetch.askedManagers) < certificate.Quorum || a.isInTransit(fetch, now) || fetch.isPostponed(now) {
+			// An outage or an overload of the managers fails no task, and neither does the wait behind other secrets.
 			fetch.startedAt = now
 		}
 		if now.Sub(fetch.startedAt) < secretTimeout {
@@ -162,6 +171,9 @@ func (a *Agent) receiveSecretReply(s *managerStream, reply *workerpb.SecretReply
 	}
 	if fetch == nil || fetch.isDone {
 		return
+	}
+	if reply.Error == workerpb.SecretPostponedError {
+		fetch.postponedAt[s.index] = time.Now()
 	}
 	if reply.Error != "" {
 		fetch.refusal = "; a manager says " + link.QuoteRemoteText(reply.Error)

@@ -134,6 +134,7 @@ func (a *Agent) sendVolumeStatus() {
 	sender.sent, sender.nextAt = status, time.Now().Add(minVolumeStatusInterval+time.Duration(status.SizeVT())*volumeStatusDelayPerByte)
 	for _, s := range a.streams {
 		if s != nil {
+			s.sendDeferredRequests()
 			s.stream.Send(&workerpb.WorkerRequest{Volumes: status})
 		}
 	}

@@ -42,3 +42,32 @@ func TestSecondStreamOfOneInstanceIsAdmittedOnlyAfterTheFirst(t *testing.T) {
 		})
 	}
 }
+
+func TestHeartbeatsThatAnOverloadHasQueuedAreNotThoseOfAClone(t *testing.T) {
+	const firstNumberOfSecondStream = 10
+	for name, test := range map[string]struct {
+		number      uint64
+		delay       time.Duration
+		expectedErr error
+	}{
+		"an earlier heartbeat":            {firstNumberOfSecondStream - 1, 4 * time.Second, nil},
+		"a later heartbeat":               {firstNumberOfSecondStream, time.Second, witness.ErrDuplicateAgent},
+		"a clone whose numbers are ahead": {1, maxQueuedHeartbeatDelay + time.Second, witness.ErrDuplicateAgent},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				d := &Dispatcher{workers: newWorkerRegistry(), config: Config{Witness: witness.New()}}
+				_, stream := linktest.NewPipe(context.Background(), certificate.PublicKey{1}, certificate.PublicKey{2})
+				defer stream.Close()
+				first := &workerStream{instanceID: 5, openedAt: time.Now()}
+				first.lastHeartbeatNumber.Store(test.number)
+				d.workers.add(first)
+				for _, delay := range []time.Duration{test.delay / 2, test.delay} {
+					time.AfterFunc(delay, func() { first.recordHeartbeatTime(time.Now()) })
+				}
+				second := &workerStream{stream: stream, instanceID: 5, firstHeartbeatNumber: firstNumberOfSecondStream}
+				require.Equal(t, test.expectedErr, d.waitForEarlierStream(t.Context(), second))
+			})
+		})
+	}
+}

@@ -69,12 +69,17 @@ func (d *Dispatcher) sendSecretReply(ctx context.Context, worker *workerStream, 
 		return
 	}
 	// Assignment updates wait behind at most one secret.
+	var isSent bool
 	_ = d.resources.largeSecretSlot.Run(ctx, worker.stream.PeerKey(), func() {
-		d.pacer.Admit(ctx, pacer.KindResponse, func() {
+		isSent = d.pacer.Admit(ctx, pacer.KindResponse, func() {
 			response.Probe = d.pacer.RecordSend(pacer.KindResponse, worker.index, response.SizeVT())
 			worker.stream.Send(response)
 		})
 	})
+	if !isSent {
+		// The worker would take silence for an unavailable secret, and fail its task.
+		worker.stream.Send(&workerpb.WorkerResponse{Secret: &workerpb.SecretReply{Id: reply.Id, Error: workerpb.SecretPostponedError}})
+	}
 }
 
 // openSharesOfNewTasks returns the shares for the tasks of committed that no assignment update on the stream has

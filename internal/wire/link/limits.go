@@ -12,7 +12,7 @@ const (
 	// those it dials the manager itself. With the 3.5 s in which it detects a silent concentrator, that is within the heartbeat timeout.
 	pathDelay          = time.Second
 	fallbackPathDelays = 2
-	// congestedSearchDelay postpones that search while Config.IsCongested holds, until the path's last reply supports no lease any more.
+	// congestedSearchDelay postpones that search while Config.HasLateReplies holds, until the path's last reply supports no lease any more.
 	congestedSearchDelay = 2500 * time.Millisecond
 	// startPathDelay replaces pathDelay in a starting fleet. It is the longest wait in a concentrator's queue.
 	startPathDelay = 3 * time.Second

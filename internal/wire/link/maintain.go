@@ -36,8 +36,8 @@ type Config struct {
 	OnError func(index int, err error)
 	// ListForwarders returns the managers that may carry the connection to the unreachable manager target. Optional.
 	ListForwarders func(target int) []int
-	// IsCongested reports whether recent replies of manager index were late, so that an overload may explain a silence. Optional.
-	IsCongested func(index int) bool
+	// HasLateReplies reports whether recent replies of manager index were late, so that an overload may explain a silence. Optional.
+	HasLateReplies func(index int) bool
 	// HasTasks gives a restarted worker the short backoff of one that has had a stream, because the longer one would get it evicted.
 	HasTasks bool
 	// Concentrators holds what OnConcentrators or a join token has said. Maintain reads it only at its start. Optional.

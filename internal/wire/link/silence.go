@@ -92,7 +92,7 @@ func (d *dialer) watchSilence(trust *certificate.Trust, report func(error)) (sto
 
 // searchReplacement reports whether it has set d.replacement before ctx has ended.
 func (d *dialer) searchReplacement(ctx context.Context, trust *certificate.Trust, report func(error)) (isFound bool) {
-	if d.config.IsCongested != nil && d.config.IsCongested(d.index) && wait.Sleep(ctx, congestedSearchDelay) != nil {
+	if d.config.HasLateReplies != nil && d.config.HasLateReplies(d.index) && wait.Sleep(ctx, congestedSearchDelay) != nil {
 		return false
 	}
 	for backoff := minBackoff; ; backoff *= 2 {
