@@ -31,6 +31,9 @@ const (
 	// larger one needs many packets in any case, and the reply must be able to overtake it.
 	maxCombinedUpdateBytes = 12 << 10
 	maxUpdateDelay         = 40 * time.Millisecond
+	// A round takes streampb.MaxReplicaRequests intervals. While it takes more than maxRoundDuration, one in laggingPollDivisor polls is served.
+	maxRoundDuration   = 700 * time.Millisecond
+	laggingPollDivisor = 5
 	// replicaRetryInterval is the time between two rounds while the replica has no directory.
 	replicaRetryInterval = time.Second
 	// maxRoundPolls keeps a workerpb.ReplicaRequest within api.MaxMessageFields. It also bounds the workers that wait for a builder.

@@ -3,6 +3,7 @@ package concentrator
 import (
 	"context"
 	"math"
+	"math/rand/v2"
 	"runtime"
 	"slices"
 	"sync"
@@ -57,6 +58,10 @@ type poll struct {
 func (r *directoryReplica) takePoll(ctx context.Context, reader *directoryReader, encoded []byte) (isTaken bool) {
 	if r.version.Load() == nil {
 		return findPoll(encoded) != nil && !r.admitForwardedPoll()
+	}
+	if r.isLagging.Load() && findPoll(encoded) != nil && rand.N(laggingPollDivisor) != 0 {
+		r.droppedPolls.Inc()
+		return true
 	}
 	request := decodePoll(encoded)
 	if request == nil {

@@ -29,6 +29,9 @@ type directoryReplica struct {
 	// version is nil while the manager must respond to the polls.
 	version atomic.Pointer[directoryVersion]
 
+	// isLagging is set while the last round has taken more than maxRoundDuration. The heartbeats' replies then wait on the trunk too.
+	isLagging atomic.Bool
+
 	pollSignal wait.Signal
 	mutex      sync.Mutex
 	// waitingReaders holds each reader with a waitingRequest once.
@@ -96,6 +99,7 @@ func (r *directoryReplica) runRounds(ctx context.Context, link *trunk.Trunk, own
 		}
 		finished := rounds[0]
 		rounds = slices.Delete(rounds, 0, 1)
+		r.isLagging.Store(time.Since(finished.startedAt) > maxRoundDuration)
 		if response.Header == nil {
 			r.version.Store(nil)
 			r.untrackReaders()

@@ -27,6 +27,7 @@ type workerStream struct {
 	downstream *link.ServerStream
 	// upstream is nil until the greeting has opened it.
 	upstream *trunk.Stream
+	replica  *directoryReplica
 	// welcomes receives the manager's first message, or nil if the stream ends before that.
 	welcomes chan []byte
 	// ended ends when the manager has closed upstream.
@@ -86,6 +87,7 @@ func (c *Concentrator) greetWorker(ctx context.Context, worker *workerStream, gr
 				return err
 			}
 		}
+		worker.replica = current.replica
 		worker.upstream, err = current.Open(worker.downstream.PeerKey(), channelBinding, worker)
 		if err != nil {
 			return err
@@ -163,6 +165,7 @@ func (w *workerStream) HandleMessage(message transport.Encoded) {
 		return
 	}
 	w.outgoing = message
+	w.outgoing.UsesWriter = w.replica.isLagging.Load()
 	w.reader.sender.forwardResponse(&w.outgoing)
 	w.outgoing.Data = nil
 }

@@ -87,7 +87,7 @@ func (s *stream) maintainLanes(ctx context.Context, isBusy func() bool, dialLane
 func (s *stream) openLanes(ctx context.Context, dialLane func(context.Context, laneToken) (*wire, error)) *laneWriter {
 	var token laneToken
 	rand.Read(token[:])
-	s.enqueueFrame(priorityControl, len(token), false, func(body []byte) error {
+	s.enqueueFrame(priorityControl, len(token), false, false, func(body []byte) error {
 		copy(body, token[:])
 		return nil
 	})

@@ -105,9 +105,7 @@ func (n *network) dialWire(ctx context.Context, address string, channel Channel,
 		return nil, peerKey, err
 	}
 	dialed := newSocket(raw, idleTimeout)
-	if channel == ChannelPeer || channel == ChannelTrunk {
-		dialed.replaceBBR()
-	}
+	dialed.configureTCP(channel)
 	connection := tls.Client(dialed, config)
 	if peerKey, err = runHandshake(ctx, connection); err != nil {
 		_ = raw.Close()
@@ -227,9 +225,7 @@ func (s *server) serveConnection(ctx context.Context, pending *pendingConnection
 		budget.quota = s.sharedBytes
 	}
 	opened := newWire(connection, budget)
-	if channel == ChannelPeer || channel == ChannelTrunk {
-		raw.replaceBBR()
-	}
+	raw.configureTCP(channel)
 	if channel == ChannelPeer {
 		opened.laneAnnouncements = rate.NewLimiter(rate.Every(laneCheckInterval), maxLaneAnnouncementBurst)
 		opened.expectLanes = func(token laneToken) *laneReader { return s.expectLanes(ctx, laneKey{peerKey, token}) }

@@ -29,6 +29,8 @@ type Encoded struct {
 	Data []byte
 	// IsBulk lets later messages overtake this one. The receiver does not learn it.
 	IsBulk bool
+	// UsesWriter keeps Send from writing a small message on the caller's goroutine.
+	UsesWriter bool
 }
 
 // SizeVT implements api.Message.

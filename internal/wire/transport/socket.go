@@ -56,6 +56,16 @@ func (s *socket) Close() error {
 	return s.Conn.Close()
 }
 
+// configureTCP sets the options of a connection whose delays affect the whole cluster.
+func (s *socket) configureTCP(channel Channel) {
+	if channel == ChannelPeer || channel == ChannelTrunk {
+		s.replaceBBR()
+	}
+	if channel == ChannelTrunk {
+		s.disableRetransmissionBackoff()
+	}
+}
+
 // enableBacklog makes the writes of a plain TCP connection non-blocking. It must not run beside a write.
 func (s *socket) enableBacklog() {
 	if s.raw != nil {

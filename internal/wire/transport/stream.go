@@ -70,20 +70,21 @@ func (s *stream) PeerKey() certificate.PublicKey { return s.peerKey }
 
 func (s *stream) Send(message api.Message) {
 	size := message.SizeVT()
-	s.enqueueFrame(getPriority(message, size), size, isIdempotent(message, size), func(body []byte) error {
+	encoded, isEncoded := message.(*Encoded)
+	s.enqueueFrame(getPriority(message, size), size, isIdempotent(message, size), isEncoded && encoded.UsesWriter, func(body []byte) error {
 		_, err := message.MarshalToSizedBufferVT(body)
 		return err
 	})
 }
 
 func (s *stream) sendKeepalive() {
-	s.enqueueFrame(priorityUrgent, len(keepaliveMessage), false, func(body []byte) error {
+	s.enqueueFrame(priorityUrgent, len(keepaliveMessage), false, false, func(body []byte) error {
 		copy(body, keepaliveMessage)
 		return nil
 	})
 }
 
-func (s *stream) enqueueFrame(level priority, size int, isIdempotent bool, encode func(body []byte) error) {
+func (s *stream) enqueueFrame(level priority, size int, isIdempotent, usesWriter bool, encode func(body []byte) error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	switch {
@@ -110,7 +111,7 @@ func (s *stream) enqueueFrame(level priority, size int, isIdempotent bool, encod
 		return
 	}
 	s.queuedBytes += frameHeaderSize + size
-	if s.canWriteDirectlyLocked() {
+	if !usesWriter && s.canWriteDirectlyLocked() {
 		s.writeDirectlyLocked()
 	} else {
 		s.startWriterLocked()
