@@ -51,7 +51,11 @@ func (d *dialer) sleepBeforeDial(ctx context.Context, backoff time.Duration) boo
 }
 
 // fallbackBackoff spaces the attempts on a path that has room for only a part of the fleet. The zero value allows an attempt.
-type fallbackBackoff struct{ firstAttemptAt, nextAttemptAt time.Time }
+type fallbackBackoff struct {
+	firstAttemptAt, nextAttemptAt time.Time
+	// minDelay is the least time between two attempts.
+	minDelay time.Duration
+}
 
 func (b *fallbackBackoff) isDue() bool { return !time.Now().Before(b.nextAttemptAt) }
 
@@ -60,7 +64,7 @@ func (b *fallbackBackoff) recordAttempt(minDelay time.Duration) {
 	if b.firstAttemptAt.IsZero() {
 		b.firstAttemptAt = time.Now()
 	}
-	b.nextAttemptAt = time.Now().Add(max(minDelay, addJitter(min(max(time.Since(b.firstAttemptAt), minBackoff), maxFallbackBackoff))))
+	b.nextAttemptAt = time.Now().Add(max(minDelay, b.minDelay, addJitter(min(max(time.Since(b.firstAttemptAt), minBackoff), maxFallbackBackoff))))
 }
 
 // postponeFirstAttempt does nothing if an attempt has been made or postponed.

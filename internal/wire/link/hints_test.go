@@ -145,3 +145,21 @@ func TestHintsShareAnEncodingWithTheTrustChain(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, epoch.Trust.Encode(), trust.Encode())
 }
+
+// A concentrator that is killed closes its waiting connections, as one with a full queue does.
+func TestClosedHandshakesDoNotPostponeTheFallbackOfAWorkerWithTasks(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		epoch, m, startedAt := linktest.NewEpoch(t), &concentratedManager{streamAddresses: make(chan string, 1)}, time.Now()
+		m.serveEpoch(epoch, 2)
+		<-startLink(t, link.Config{
+			Trust: epoch.Trust, HasTasks: true, Concentrators: link.ConcentratorHints{epoch.GetAddress(0): {"killed:1", "killed:2"}},
+			Network: interceptedNetwork{m, func(ctx context.Context, address string) error {
+				if !strings.HasPrefix(address, "killed") {
+					return nil
+				}
+				return lo.CoalesceOrEmpty(wait.Sleep(ctx, 2*time.Second), transport.ErrHandshakeDropped)
+			}},
+		})
+		require.LessOrEqual(t, time.Since(startedAt), 5*time.Second)
+	})
+}

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/quorate/quorate/certificate"
@@ -58,12 +57,11 @@ func Maintain(ctx context.Context, config Config) {
 	}
 	firstStream, recordStream := context.WithCancel(context.Background())
 	defer recordStream()
-	var hasSeenFullQueue atomic.Bool
 	var dialers [certificate.ManagerCount]dialer
 	for index, manager := range config.Trust.Current().Set().Managers {
 		dialers[index] = dialer{
 			config: &config, index: index, address: manager.Address, hasConnected: config.HasTasks, firstStream: firstStream, recordStream: recordStream,
-			concentrators: newConcentratorList(config.Channel, config.Concentrators[manager.Address]), hasSeenFullQueue: &hasSeenFullQueue,
+			concentrators: newConcentratorList(config.Channel, config.Concentrators[manager.Address]),
 		}
 	}
 	for trust := config.Trust; ; {
@@ -133,8 +131,6 @@ type dialer struct {
 	// firstStream ends when any of the dialers calls recordStream.
 	firstStream  context.Context
 	recordStream context.CancelFunc
-	// hasSeenFullQueue is shared by the dialers, and set once a concentrator from Config.Concentrators has closed a connection after a wait.
-	hasSeenFullQueue *atomic.Bool
 	// hasConnected is set by the first stream, or by Config.HasTasks.
 	hasConnected bool
 	// isServerOverloaded is what limitBackoff has concluded from the last dial.

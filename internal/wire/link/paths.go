@@ -148,11 +148,10 @@ func (s *pathSearch) recordFailure(path handshake, err error) {
 		if !s.concentrators.areHints || !isHandshakeDropped(err) {
 			return
 		}
-		if !isTimeout(err) {
-			s.hasSeenFullQueue.Store(true)
-		}
-		// A frozen one causes timeouts too, but closes no connection. The postponement would then get a worker's tasks evicted.
-		if !s.config.HasTasks || s.hasSeenFullQueue.Load() {
+		// It may also be frozen, or have been killed meanwhile. A postponed first attempt would then get a worker's tasks evicted.
+		if s.config.HasTasks {
+			s.outage.direct.minDelay = maxFallbackBackoff / 2
+		} else {
 			s.outage.direct.postponeFirstAttempt()
 			s.outage.forwarding.postponeFirstAttempt()
 		}
