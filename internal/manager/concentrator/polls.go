@@ -3,7 +3,6 @@ package concentrator
 import (
 	"context"
 	"math"
-	"math/rand/v2"
 	"runtime"
 	"slices"
 	"sync"
@@ -56,12 +55,12 @@ type poll struct {
 
 // takePoll reports whether encoded is a poll that the manager must not get. It blocks while the worker is above its share.
 func (r *directoryReplica) takePoll(ctx context.Context, reader *directoryReader, encoded []byte) (isTaken bool) {
-	if r.version.Load() == nil {
-		return findPoll(encoded) != nil && !r.admitForwardedPoll()
-	}
-	if r.isLagging.Load() && findPoll(encoded) != nil && rand.N(laggingPollDivisor) != 0 {
+	if r.isLagging.Load() && findPoll(encoded) != nil && r.laggingPollCount.Add(1)%laggingPollDivisor != 0 {
 		r.droppedPolls.Inc()
 		return true
+	}
+	if r.version.Load() == nil {
+		return findPoll(encoded) != nil && !r.admitForwardedPoll()
 	}
 	request := decodePoll(encoded)
 	if request == nil {

@@ -31,6 +31,8 @@ type directoryReplica struct {
 
 	// isLagging is set while the last round has taken more than maxRoundDuration. The heartbeats' replies then wait on the trunk too.
 	isLagging atomic.Bool
+	// laggingPollCount counts the polls that have arrived meanwhile.
+	laggingPollCount atomic.Uint64
 
 	pollSignal wait.Signal
 	mutex      sync.Mutex

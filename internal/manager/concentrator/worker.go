@@ -165,6 +165,7 @@ func (w *workerStream) HandleMessage(message transport.Encoded) {
 		return
 	}
 	w.outgoing = message
+	// The writes are most of the work of the trunk's goroutine, which gets no more CPU time than that of one worker.
 	w.outgoing.UsesWriter = w.replica.isLagging.Load()
 	w.reader.sender.forwardResponse(&w.outgoing)
 	w.outgoing.Data = nil

@@ -89,3 +89,17 @@ func TestOnlyPeerStreamsReplaceBBR(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyTrunksRetransmitWithoutBackoff(t *testing.T) {
+	for channel, expected := range map[Channel]int{ChannelTrunk: 1, ChannelWorker: 0} {
+		connection, _ := openTCPPair(t)
+		configured := newSocket(connection, testTimeout)
+		configured.configureTCP(channel)
+		_ = configured.raw.Control(func(descriptor uintptr) {
+			actual, err := unix.GetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_THIN_LINEAR_TIMEOUTS)
+			if err != nil || actual != expected {
+				t.Errorf("TCP_THIN_LINEAR_TIMEOUTS of a %s stream is %d (error %v), expected %d", channel, actual, err, expected)
+			}
+		})
+	}
+}
