@@ -14,3 +14,7 @@ that it has not heard from ([HALT-123](halt-123-retired-concentrators-that-are-c
 **Test.** `TestWorkerIsNotMarkedDownWhileThreeConcentratorsHoldItWithoutTrunks`, `TestRetiredConcentratorsReleaseTheirWorkersAtOnce`.
 
 **Cost.** A worker that dies together with its trunks at two managers is evicted 20 s later. A worker whose trunks at two managers are cut still lacks its lease for up to 20 s.
+Since [HALT-133](halt-133-saturated-concentrators.md), that is up to 25 s.
+
+The tester's script later failed its setup, which expected one worker at each concentrator. Its spare worker now [leaves its fallback](../starting-a-fleet.md#the-real-programs) after seconds, as intended. With a check of the healthy
+worker's own sockets instead, it shows the bug in release 0.5.0, and passes today.

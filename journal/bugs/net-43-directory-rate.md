@@ -36,6 +36,6 @@ Its tests are `TestStopIsHeldUntilAnIdleSenderHasLearnedOfIt`, `TestStopHoldNeed
 **What remains.** A link that cannot carry the directory, about 3 KB/s for each worker at the peak workload, still delivers endpoints late. Giving it priority over commands there paused commits, and did not meet the stop delay either.
 [Agents that lack CPU time](../overloaded-agents.md) also get them late. Four times the fleet has no violation, but [both runs at ten times](../ten-times-with-the-directory-replica.md) had some, and in one not only on the starved machine.
 [Three later runs](../where-the-time-goes.md) at 20,000 workers had 0.4 to 4% late endpoints. In the best, nearly all were late while the concentrators' machines were 10% idle, and no machine of agents stood out. At 100,000 workers, 40% were late.
-[After the fourth fix](../slow-machines.md), up to 0.07% were late at 20,000 workers.
+[After the fourth fix](../slow-machines.md), up to 0.07% were late at 20,000 workers. At 100,000, [0.8% were late](../overloaded-concentrators.md) with 16 cores of concentrators for each manager, and 14 to 16% with 12, where endpoints now give way to leases.
 
 Those figures count delays above 2 s, which remains the lab's limit. A request fails only beyond 10 s, or beyond an explicit stop delay.

@@ -8,7 +8,7 @@ healthy managers, was evicted, and had its lease after 36 to 43 s, in three runs
 **Cause.** A handshake that timed out counted as a sign that the whole fleet is starting, and postponed the fallbacks by 20 to 40 s.
 
 **Fix.** An overloaded concentrator closes the connections that have waited too long, and a frozen one closes none. An agent with tasks postpones its fallbacks only once a concentrator of any manager has closed one.
-The same three faults then cost 4 s.
+The same three faults then cost 4 s. [TASK-243](task-243-one-reset-postpones-all-fallbacks.md) has since removed that condition, and the postponement with it.
 
 **Test.** `TestFrozenConcentratorsDoNotPostponeTheFallbackOfAWorkerWithTasks`.
 
