@@ -18,10 +18,11 @@ trunk lags drops polls too. [The manual](../../docs/internals/concentrators.md#o
 
 In three runs on concentrators of that speed, every command was applied, no task moved, the longest commit gap was 96 ms, and the effect p99 1.3 s. The old build had 41 s or more.
 
-**Tests.** `TestStalledConcentratorKeepsItsConnectionsAndItsTrunk`, `TestCongestedPathsGetFewPollsInTurn`, `TestStatusOnACongestedPathWaitsForTheNextHeartbeat`, `TestConcentratorDropsMostPollsOnlyWhileItsRoundsLag`
+**Tests.** `TestStalledConcentratorKeepsItsConnectionsAndItsTrunk`, `TestSearchThatDataHasCancelledDoesNotMakeTheNextOneDialTheManager`, `TestCongestedPathsGetFewPollsInTurn`, `TestStatusOnACongestedPathWaitsForTheNextHeartbeat`, `TestConcentratorDropsMostPollsOnlyWhileItsRoundsLag`
 and `TestOnlyTrunksRetransmitWithoutBackoff`. `scripts/check-saturated-concentrators` runs the real programs.
 
 **Cost.** For up to 30 s after late replies, a worker's statuses take up to 2.2 s longer, and it polls every 2.5 s instead of every 0.5 s. With 16 cores, 0.8% of the endpoints were late instead of 0.3% (one run each). A worker with late
 replies leaves a failed concentrator 2.5 s later. A cut trunk ends 4 s later, so beside a faulty manager its workers lack their leases for up to 25 s instead of 20 s.
 
 **What remains.** Those three runs still had 973, 3,564 and 23,461 lapses of a lease, against 244,000 to 451,000. Most came during the start of all tasks. Agents of 0.5.0 do not reduce their load.
+The script still exits with 1: it counts 59 and 85 lapses among 2,000 agents, where the old build had 843, and allows 20.

@@ -83,3 +83,39 @@ func TestStalledConcentratorKeepsItsConnectionsAndItsTrunk(t *testing.T) {
 		require.Zero(t, closedCount.Load(), "closed connections of workers")
 	})
 }
+
+func TestSearchThatDataHasCancelledDoesNotMakeTheNextOneDialTheManager(t *testing.T) {
+	t.Parallel()
+	testcluster.RunOnVirtualTime(t, func(t *testing.T, start testcluster.StartFunc) {
+		var resumeAt atomic.Pointer[time.Time]
+		resumeAt.Store(new(time.Now()))
+		c := start(testcluster.Options{Workers: 1, Concentrators: 2, WrapConcentrated: func(connection net.Conn, _ bool) net.Conn {
+			return stalledConnection{connection, &resumeAt}
+		}})
+		owner := c.Managers[0]
+		var managerDialCount atomic.Int64
+		c.Workers[0].WrapDial = func(dial transport.DialFunc) transport.DialFunc {
+			return func(ctx context.Context, address string) (net.Conn, error) {
+				if address == owner.Identity.Address {
+					managerDialCount.Add(1)
+				}
+				if time.Now().Before(*resumeAt.Load()) {
+					<-ctx.Done()
+					return nil, ctx.Err()
+				}
+				return dial(ctx, address)
+			}
+		}
+		owner.Concentrators[1].Stop()
+		c.Workers[0].Start()
+		waitForWorkers(c, owner, 1)
+		require.NoError(t, owner.Concentrators[1].Start())
+		resumeAt.Store(new(time.Now().Add(4 * time.Second)))
+		time.Sleep(10 * time.Second)
+
+		managerDialCount.Store(0)
+		owner.Concentrators[0].Stop()
+		waitForWorkers(c, owner, 1)
+		require.Zero(t, managerDialCount.Load())
+	})
+}

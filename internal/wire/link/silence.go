@@ -2,7 +2,10 @@ package link
 
 import (
 	"context"
+	"errors"
 	"sync"
+
+	"github.com/samber/lo"
 
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/async/wait"
@@ -13,6 +16,9 @@ import (
 // and reads would keep it overloaded. A worker therefore keeps the connection while it searches for another path, and cancels the search
 // when data arrives.
 
+// errSilenceEnded is the cause with which data cancels a search.
+var errSilenceEnded = errors.New("the silent concentrator has sent data")
+
 // concentratorConnection is a connection to a concentrator.
 type concentratorConnection struct {
 	transport.Stream
@@ -22,7 +28,7 @@ type concentratorConnection struct {
 	// search is nil unless a stream is being served. It returns when its context ends, or it has called abort.
 	search func(ctx context.Context, abort func())
 	// stopSearch is nil unless search is running.
-	stopSearch func()
+	stopSearch func(cause error)
 }
 
 func (d *dialer) dialConcentrator(ctx context.Context, address string) (_ transport.Stream, err error) {
@@ -33,29 +39,29 @@ func (d *dialer) dialConcentrator(ctx context.Context, address string) (_ transp
 }
 
 // startSearch is a transport.SilenceFunc.
-func (c *concentratorConnection) startSearch(abort func()) (onEnd func()) {
+func (c *concentratorConnection) startSearch(abort func()) (onEnd func(hasData bool)) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	search := c.search
 	if search == nil {
 		return nil
 	}
-	ctx, cancel := context.WithCancel(context.Background())
+	ctx, cancel := context.WithCancelCause(context.Background())
 	var running sync.WaitGroup
 	running.Go(func() { search(ctx, abort) })
-	c.stopSearch = func() {
-		cancel()
+	c.stopSearch = func(cause error) {
+		cancel(cause)
 		running.Wait()
 	}
 	return c.endSearch
 }
 
 // endSearch returns when no search is running.
-func (c *concentratorConnection) endSearch() {
+func (c *concentratorConnection) endSearch(hasData bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.stopSearch != nil {
-		c.stopSearch()
+		c.stopSearch(lo.Ternary(hasData, errSilenceEnded, nil))
 		c.stopSearch = nil
 	}
 }
@@ -77,16 +83,17 @@ func (d *dialer) watchSilence(trust *certificate.Trust, report func(error)) (sto
 		if d.replacement.stream != nil {
 			return
 		}
-		// The earlier searches have ended with data, so they say nothing about the other paths.
-		d.outage = outage{}
-		d.concentrators.startRound(connection.address)
 		if d.searchReplacement(ctx, trust, report) {
 			abort()
+		} else if errors.Is(context.Cause(ctx), errSilenceEnded) {
+			// Otherwise the next search would continue this one, and begin with the fallbacks.
+			d.outage = outage{}
+			d.concentrators.startRound(connection.address)
 		}
 	})
 	return func() {
 		connection.setSearch(nil)
-		connection.endSearch()
+		connection.endSearch(false)
 	}
 }
 

@@ -4,7 +4,7 @@ import "context"
 
 // SilenceFunc is called by a read that has had no data for its idle timeout. If it returns nil, the read fails. Otherwise the read
 // continues, until the silence has lasted streampb.HeartbeatTimeout or abort has discarded the connection, and then calls onEnd.
-type SilenceFunc func(abort func()) (onEnd func())
+type SilenceFunc func(abort func()) (onEnd func(hasData bool))
 
 type silenceKey struct{}
 
@@ -28,6 +28,7 @@ func (s *socket) extendRead(buffer []byte, idleError error) (int, error) {
 	if onEnd == nil {
 		return 0, idleError
 	}
-	defer onEnd()
-	return s.readWithin(buffer, s.maxSilence-s.idleTimeout)
+	count, err := s.readWithin(buffer, s.maxSilence-s.idleTimeout)
+	onEnd(count > 0)
+	return count, err
 }
