@@ -116,3 +116,15 @@ func TestSecretThatTwoManagersPostponeFailsNoTask(t *testing.T) {
 		})
 	}
 }
+
+func TestRefusedAgentBeginsItsHeartbeatNumbersAgain(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, c *fakeCluster) {
+		c.startAgent()
+		advanceClock(5 * time.Second)
+		c.configure(func() { c.managers[0].send(&workerpb.WorkerResponse{IsDuplicateAgent: true}) })
+		advanceClock(5 * time.Second)
+		require.Equal(t, []uint64{1, 1}, lo.FilterMap(c.listRequests(0), func(request *workerpb.WorkerRequest, _ int) (uint64, bool) {
+			return request.Heartbeat.GetNumber(), request.Agent != nil
+		}), "the first number of each stream")
+	})
+}

@@ -81,7 +81,8 @@ func (a *Agent) recordDuplicateRefusal(index int, refusal guard.Refusal) {
 	if now.Sub(refusing.lastRefusalAt) > streampb.LeaseDuration {
 		refusing.firstRefusalAt = now
 	}
-	refusing.lastRefusalAt = now
+	// With numbers ahead of the original's, each refusal of a clone would take so long that they would not count as consecutive.
+	refusing.lastRefusalAt, refusing.lastHeartbeatNumber = now, 0
 	a.guard.RecordRefusal(index, now)
 	refusalCount := 0
 	for index := range a.peers {
