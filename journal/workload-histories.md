@@ -55,6 +55,7 @@ Each run had new seeds, and followed the fixes of the previous one. A history ta
 | 320,000 | 75,000 | 7 | SEC-77, SEC-80, TASK-236, TASK-252 |
 | 420,000 | 100,000 | 1 | TASK-209 |
 | 520,000 | 100,000 | 5 | The open part of TASK-236 |
+| 620,000 | 100,000 | 1 | None |
 
 The other violations were false alarms, and the checker now permits these cases:
 

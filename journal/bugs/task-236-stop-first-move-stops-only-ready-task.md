@@ -22,5 +22,5 @@ That slot counted as pending for another reason, because the earlier revision di
 A third seed shows a held process that reserved the only room of a pending replica, so that this replica did not count as unready. The check now looks at the worker without the held task.
 
 **What remains.** On full workers, a stop-first update can stop the only ready task in the block in which a pending replica gets room. A replica that fits nowhere does not count as unready. By reading, the check
-asks that of the new revision although the replica has a smaller one, or before another service's turn frees the room. Two of 100,000 histories show it. The rule has had three corrections, and needs another design:
+asks that of the new revision although the replica has a smaller one, or before another service's turn frees the room. Two of 200,000 histories show it. The rule has had three corrections, and needs another design:
 a stop should not take the last ready task for any excuse. That was not attempted. `TestUpdateKeepsTheLastReadyTaskBesidePendingReplicas` is expected to fail.

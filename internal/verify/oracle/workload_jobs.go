@@ -105,14 +105,11 @@ func (w *workloadWorld) recordJobExit(t *workloadTask) {
 	}
 }
 
-// forgetFailuresOfExcludedWorkers follows a change of the spec of before, which may be nil. A global job that regains a slot counts its
-// restarts anew.
-func (w *workloadWorld) forgetFailuresOfExcludedWorkers(before *api.ServiceInfo) {
-	if !before.GetSpec().GetGlobal() {
-		return
-	}
+// forgetFailuresOfLostSlots resets the failures of the global job service on the workers that are down or excluded. A slot that the
+// job regains counts its restarts anew.
+func (w *workloadWorld) forgetFailuresOfLostSlots(service *api.ServiceInfo) {
 	for id, record := range w.works {
-		if _, isOwn := w.intents[before.Spec.Name].epochs[id.image]; isOwn && !admitsWorker(before.Spec, w.workers[id.slot-1]) {
+		if _, isOwn := w.intents[service.Spec.Name].epochs[id.image]; isOwn && (w.workers[id.slot-1].Down || !admitsWorker(service.Spec, w.workers[id.slot-1])) {
 			record.failureCount = 0
 		}
 	}
@@ -137,6 +134,9 @@ func (w *workloadWorld) countCompletedSlots(image, run string) (completedCount, 
 // checkJob judges what service claims about its replicas and runs, if it is a job.
 func (w *workloadWorld) checkJob(service *api.ServiceInfo) {
 	intent := w.intents[service.Spec.Name]
+	if service.Spec.Global && service.Spec.Schedule != nil {
+		w.forgetFailuresOfLostSlots(service)
+	}
 	for _, run := range service.JobStatus.GetRuns() {
 		name := formatRun(run)
 		if _, isKnown := intent.runReplicaCounts[name]; !isKnown && run.Revision != 0 {

@@ -110,7 +110,6 @@ func (w *workloadWorld) recordDeploy(before *api.ServiceInfo, spec *api.ServiceS
 	}
 	w.recordImage(spec.Name, spec.Task.Image)
 	w.recordRetry(before)
-	w.forgetFailuresOfExcludedWorkers(before)
 }
 
 // recordRetry follows a command that retries the update of before, which may be nil. If a restore has paused that, the operator
@@ -300,7 +299,6 @@ func (w *workloadWorld) rollBackService(service *api.ServiceInfo) outcome {
 		intent.endCanaryStage()
 		w.recordImage(name, next.Spec.Task.Image)
 		w.recordRetry(service)
-		w.forgetFailuresOfExcludedWorkers(service)
 		w.features[featureRollback] = true
 	}, operation)
 }
