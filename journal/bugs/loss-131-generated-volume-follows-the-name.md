@@ -24,6 +24,7 @@ A command is rejected if that relation has a cycle, or leads from a service that
 
 The undone fix rejected every single step of that relation. A promotion of tags is a chain without a cycle, and two services that exchange a label but keep their tags keep a difference, so both are accepted.
 The first version required both services to keep the difference, and ignored images with a service's name. An independent tester (a model) had a blue-green deploy with one new tag rejected by that.
+It also counted the digest in the placement as a setting, which hid an exchange from the same tester (`TestSettingsOmitWhatADeployTakesFromTheCluster`).
 A removal stores the hashes of the settings in the generated volumes, unless it precedes level 6.
 
 **Its cost.** Two services that exchange all their differences on purpose must state one `volume`, once. A removal stores 8 bytes for each setting, up to 16 KiB. A changed service with a generated volume costs about 12 µs more, so one

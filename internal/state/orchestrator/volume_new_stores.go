@@ -32,6 +32,20 @@ func (o objectRules) ensureStore(target *store.Worker) {
 	}
 }
 
+// checkStoreIsNew rejects a move without data to target if that awaits its first store, and may report that of a removed worker. The
+// move would stop the tasks, and leave their new copies on a store that never exists.
+func (o objectRules) checkStoreIsNew(target *store.Worker) error {
+	if !o.awaitsFirstStore(o.store.Workers.Get(target.Index)) {
+		return nil
+	}
+	for vs := range o.store.Catalog.ListStores() {
+		if o.store.Block.Cost++; vs.IsDetached && len(vs.Key) > 0 {
+			return rejectConflict("worker %q has not reported its store yet, and may have that of a removed worker; repeat the command in a few seconds", target.Spec.GetName())
+		}
+	}
+	return nil
+}
+
 // findNewWorker returns the result of assumeStore for the first worker that awaits its first store and satisfies accepts, or nil.
 func (o objectRules) findNewWorker(accepts func(*store.Worker) bool) *store.Worker {
 	if o.store.IsBelowLevel6() {

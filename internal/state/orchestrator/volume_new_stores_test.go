@@ -35,3 +35,19 @@ func TestMoveWaitsForTheFirstReportOfItsTargetsStore(t *testing.T) {
 		})
 	}
 }
+
+func TestMoveWithoutDataStopsNoTaskForAWorkerThatMayBringAKnownStore(t *testing.T) {
+	s, target := newContainerSimulation(t, 2), makeWorkerSpec(2)
+	s.deployOnSource(makeMountingSpec("db", 1, namedText))
+	s.deployTogether(constrainToWorker("worker-1", makeMountingSpec("other", 1, `source: "other"`)))
+	s.removeNamedWorker("worker-1", true)
+	target.Runtime = api.Runtime_RUNTIME_CONTAINER
+	s.addWorker(target)
+	s.requireRejection(s.tryMoveVolume("data", 1, target.Name, true), api.ResultCode_RESULT_CODE_CONFLICT, "has not reported its store yet")
+	require.True(t, s.getSlotTask("db", 1).IsServing())
+
+	s.runBlock(func(o *Orchestrator) { reportStore(o, target, "worker-1") })
+	require.NoError(t, s.tryMoveVolume("data", 1, target.Name, true))
+	s.runFor(20)
+	require.Equal(t, target.Name, s.getSlotWorker("db"))
+}

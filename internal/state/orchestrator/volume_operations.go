@@ -453,6 +453,9 @@ func (o objectRules) moveGroup(commandID certificate.Hash, g *store.VolumeGroup,
 		}
 	}
 	w, err := o.selectGroupTarget(g, workerName, authority)
+	if err == nil {
+		err = o.checkStoreIsNew(w)
+	}
 	if err != nil {
 		return err
 	}
