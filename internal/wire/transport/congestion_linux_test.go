@@ -92,7 +92,7 @@ func TestOnlyPeerStreamsReplaceBBR(t *testing.T) {
 
 func TestOnlyTrunksRetransmitWithoutBackoff(t *testing.T) {
 	for channel, expected := range map[Channel]int{ChannelTrunk: 1, ChannelWorker: 0} {
-		connection, _ := openTCPPair(t)
+		_, connection := openTCPPair(t)
 		configured := newSocket(connection, testTimeout)
 		configured.configureTCP(channel)
 		_ = configured.raw.Control(func(descriptor uintptr) {
