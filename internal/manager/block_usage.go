@@ -1,8 +1,6 @@
 package manager
 
 import (
-	"github.com/samber/lo"
-
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/manager/pool"
@@ -28,8 +26,7 @@ func measureLargeCommands(commands []*state.Command) (byteCount int64) {
 // describeUsage returns whether a block of payloadBytes with commands is full, and whether it is so without its large commands
 // and with only the first command of each signer.
 func describeUsage(parent *state.State, commands []*state.Command, payloadBytes int) pool.BlockUsage {
-	operationCount := lo.SumBy(commands, func(command *state.Command) int { return len(command.Body.GetOperations()) })
-	if !isBlockFull(parent, commands, payloadBytes) && !pool.ReachesOperationTarget(parent, operationCount) {
+	if !isBlockFull(parent, commands, payloadBytes) {
 		return pool.BlockUsage{}
 	}
 	signers := map[certificate.PublicKey]bool{}

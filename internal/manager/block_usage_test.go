@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/samber/lo"
 	"github.com/stretchr/testify/require"
 
 	"github.com/quorate/quorate/api"
@@ -80,6 +81,55 @@ func TestBlockEndsAfterTheRoundThatReachesItsOperationTarget(t *testing.T) {
 		block := checkOwnPayload(t, chain, leader.Manager)
 		require.Len(t, block.Commands, expectedCount, "level %d", level)
 		require.Contains(t, block.Commands, newest)
-		require.Equal(t, pool.BlockUsage{IsFull: level > 5}, describeUsage(chain.State, block.Commands, 0), "level %d", level)
+		require.Equal(t, level > 5, executeProposal(t, chain, leader, leader).IsSaturated, "level %d", level)
+	}
+}
+
+// addScaleCommands adds commandCount commands of signer, with operationCount operations each, to the pool of manager.
+func addScaleCommands(manager application, chain *managertest.Chain, signer, commandCount, operationCount int) {
+	scale := &api.Operation{Kind: &api.Operation_ScaleService{ScaleService: &api.ScaleService{Name: "a"}}}
+	for sequence := range uint64(commandCount) {
+		command := chain.SignCommand(signer, &api.Command{Sequence: sequence + 1, Operations: slices.Repeat([]*api.Operation{scale}, operationCount)})
+		manager.pool.Add([]*state.Command{command}, nil, time.Now().Add(-time.Minute))
+	}
+}
+
+// executeProposal makes follower execute the block that leader builds on the state of chain.
+func executeProposal(t *testing.T, chain *managertest.Chain, leader, follower application) blockExecution {
+	t.Helper()
+	head := &blockState{state: chain.State}
+	follower.states = statestore.New()
+	execution, err := follower.Execute(head, chain.Trust.Current(), head.state.Height()+1, leader.BuildPayload(head))
+	require.NoError(t, err)
+	return execution
+}
+
+func TestCommandWithManyOperationsLeavesAnotherSignerItsShare(t *testing.T) {
+	for operationCount, expectedCount := range map[int]int{1: validity.MaxSignerCommandsPerBlock, 100: 21} {
+		chain := managertest.NewChain(t)
+		leader := application{newDetachedManager(chain)}
+		addScaleCommands(leader, chain, 0, 2, 4096)
+		addScaleCommands(leader, chain, 1, 300, operationCount)
+		commandCounts := lo.CountValuesBy(checkOwnPayload(t, chain, leader.Manager).Commands, func(command *state.Command) certificate.PublicKey { return command.Signer })
+		require.Equal(t, 1, commandCounts[chain.Keys[0].Public()], "operationCount %d", operationCount)
+		require.Equal(t, expectedCount, commandCounts[chain.Keys[1].Public()], "operationCount %d", operationCount)
+	}
+}
+
+// The leader proposes 4,096 operations of signer 0, and up to includedCount of the 30 pending commands of signer 1.
+func TestOperationsOfABlockRestartTheLeadersTimeOnlyForASignerAtItsShare(t *testing.T) {
+	for includedCount, isRestarted := range map[int]bool{1: false, 20: false, 21: true, 30: true} {
+		chain, sentAt := managertest.NewChain(t), time.Now().Add(-time.Minute)
+		leader, follower := application{newDetachedManager(chain)}, application{newDetachedManager(chain)}
+		addScaleCommands(leader, chain, 0, 1, 4096)
+		addScaleCommands(leader, chain, 1, includedCount, 100)
+		addScaleCommands(follower, chain, 1, 30, 100)
+		for range 30 {
+			follower.ForwardWork(&blockState{state: chain.State}, 1, sentAt)
+		}
+		executedAt := time.Now()
+		_, timedFrom, _ := follower.ForwardWork(executeProposal(t, chain, leader, follower).State, 1, sentAt)
+		require.False(t, timedFrom.IsZero(), "no command is pending")
+		require.Equal(t, isRestarted, !timedFrom.Before(executedAt), "includedCount %d", includedCount)
 	}
 }

@@ -3,12 +3,14 @@ package manager
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/certificate"
 	"github.com/quorate/quorate/internal/async/panics"
 	"github.com/quorate/quorate/internal/consensus"
+	"github.com/quorate/quorate/internal/manager/pool"
 	"github.com/quorate/quorate/internal/manager/report"
 	"github.com/quorate/quorate/internal/manager/timestamp"
 	"github.com/quorate/quorate/internal/manager/witness"
@@ -71,11 +73,11 @@ func (a application) executePayload(head *blockState, managers *certificate.Mana
 	}
 
 	usage := describeUsage(parent, block.Commands, len(payload))
-	usage.SaturatedSigners = saturatedSigners
+	usage.SaturatedSigners = slices.Concat(saturatedSigners, pool.ListSignersAtOperationShare(parent, block.Commands))
 	a.pool.RecordBlock(block.Commands, usage, time.Now())
 	execution := newExecution(&blockState{state: after, largeBytes: head.largeBytes + measureLargeCommands(block.Commands)})
 	execution.ResultsRoot = effects.ResultsTree.Root()
-	execution.IsSaturated = usage.IsFull || len(saturatedSigners) > 0
+	execution.IsSaturated = usage.IsFull || len(usage.SaturatedSigners) > 0
 	for _, report := range block.Reports {
 		execution.AuthorCosts[report.Signer] = witness.EstimateReportCost(report.ByteCount, len(report.Body.StatusUpdates))
 	}

@@ -10,7 +10,7 @@ Found by an independent tester of the core (a model). Release 0.5.0 has it too.
 - Only bytes and fields bounded a block, so it could hold 61,000 operations, and a new command waits for several blocks.
 
 **Fix.** A fork now links to the earlier writes, which changes no hash. `BenchmarkFullBlockOfForkingCommands` fell from 4.4 s and 5.7 GB to 0.48 s and 0.22 GB.
-From feature level 6, a leader also starts no further round of signers once a block has 4,096 operations, and followers count such a block as full. Each signer still gets its first turn.
+From feature level 6, a leader also starts no further round of signers once a block has 4,096 operations, and followers count such a block as full. Each signer still gets its first turn. [HALT-147](halt-147-operations-starve-other-keys.md) has replaced that rule with a share for each signer.
 
 These are single runs of the tester's script, with all processes on four cores of a busy machine.
 

@@ -24,7 +24,7 @@ const (
 	signerReserveBytes = 16 << 10
 
 	// targetBlockOperations keeps a block of commands with several operations about as short as a full one of single operations,
-	// because a new command waits for several blocks.
+	// because a new command waits for several blocks. The signers of a block divide it: see computeOperationShare.
 	targetBlockOperations = 4096
 
 	// maxSubscribers bounds the streams that wait for one command's receipt. The oldest is dropped.

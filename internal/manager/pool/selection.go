@@ -84,12 +84,6 @@ func compareCandidates(left, right candidate) int {
 	return left.arrival.Compare(right.arrival)
 }
 
-// ReachesOperationTarget reports whether a block on parent with operationCount operations gives no signer another turn. A follower of
-// release 0.5.0 would time the leader for the commands that it postpones, so that holds only from feature level 6.
-func ReachesOperationTarget(parent *state.State, operationCount int) bool {
-	return operationCount >= targetBlockOperations && !parent.IsBelowLevel6()
-}
-
 // Select returns the commands of a block on parent, within byteBudget. Signers take turns, so a large backlog
 // displaces only itself. It adds bulk commands only while those are below bulkBudget.
 func (p *Pool) Select(parent *state.State, byteBudget, bulkBudget int) []*api.SignedCommand {
@@ -114,10 +108,15 @@ func (p *Pool) selectCommands(parent *state.State, byteBudget, bulkBudget int, n
 
 	var selected []*api.SignedCommand
 	fieldBudget := validity.MaxPayloadFields
-	// Each signer gets its first turn whatever the operations of the others.
-	for operationCount := 0; len(queues) > 0 && !ReachesOperationTarget(parent, operationCount); {
-		remaining := queues[:0]
-		for _, queue := range queues {
+	operationCounts, activeIndexes := make([]int, len(queues)), lo.Range(len(queues))
+	for len(activeIndexes) > 0 {
+		// The share changes only between rounds, so each signer gets its first turn whatever the operations of the others.
+		share, remaining := computeOperationShare(parent, operationCounts), activeIndexes[:0]
+		for _, index := range activeIndexes {
+			if operationCounts[index] >= share {
+				continue
+			}
+			queue := queues[index]
 			signed, fieldCount := queue[0].command.Signed, parent.CountFields(queue[0].command)
 			size := len(signed.Command) + commandOverheadBytes
 			if len(selected) == validity.MaxPayloadCommands || size > byteBudget || fieldCount > fieldBudget || queue[0].isBulk && bulkBudget <= 0 {
@@ -127,12 +126,12 @@ func (p *Pool) selectCommands(parent *state.State, byteBudget, bulkBudget int, n
 				bulkBudget -= size
 			}
 			selected, byteBudget, fieldBudget = append(selected, signed), byteBudget-size, fieldBudget-fieldCount
-			operationCount += len(queue[0].command.Body.Operations)
+			operationCounts[index] += len(queue[0].command.Body.Operations)
 			if len(queue) > 1 {
-				remaining = append(remaining, queue[1:])
+				queues[index], remaining = queue[1:], append(remaining, index)
 			}
 		}
-		queues = remaining
+		activeIndexes = remaining
 	}
 	return selected
 }
