@@ -1,4 +1,4 @@
-# HALT-135: during a backoff, a frozen leader stopped commits for over 10 s
+# HALT-135: during a backoff, a frozen leader stopped commits for over 10 s (partly fixed)
 
 Found by an independent tester of the core (a model). The fix of [HALT-17](halt-17-slow-and-lossy-links.md) caused it, so no release has it.
 
@@ -22,4 +22,8 @@ The gaps are from the tester's script on real processes. Fifteen more runs with 
 
 **Cost.** A leader whose uplink alone suddenly queues more can be replaced.
 
-**What belongs to HALT-17.** The sudden onset of that queue paused commits for 7 to 18 s with four healthy managers, in release 0.5.0 too. A leader that sends pings and no blocks still gets the whole allowance.
+**What belongs to HALT-17.** The sudden onset of that queue paused commits for 7 to 18 s with four healthy managers, in release 0.5.0 too.
+
+**What remains.** A second independent tester (a model) let the leader send pings and no blocks or votes, beside the same queue, built up slowly. Commits paused for 21.6 and 24.0 s,
+against 10.8 s in one run of release 0.5.0, so the backoff has made this case worse. With a queue of 0.5 s the gap was 7.0 s, and without one 0.3 s.
+The timeout of a block allows 2 s and four round trips of the queues, and the jitter adds one and a half more. `TestLeaderThatSendsOnlyPingsIsDetectedEarlyDuringABackoff` is expected to fail.

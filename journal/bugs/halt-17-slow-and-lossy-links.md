@@ -82,7 +82,7 @@ A sudden rise of the round trip by about 500 ms counts as congestion for 32 prob
 
 **Cost.** A large command that its client has not delivered to the leader takes one more round trip, and a faulty leader can restart its time once. After a
 partition that breaks no stream, repetitions resume up to 1 s later. A backoff lasts up to 22 s after the queues have gone. Meanwhile a command can wait up to 2 s for its block,
-and a faulty leader is replaced after 2 to 4 s.
+and a faulty leader is replaced after 2 to 4 s. While the queues last, that takes longer ([HALT-135](halt-135-frozen-leader-in-backoff.md)).
 
 **Tests.** `TestManagersBackOffOnUplinksBelowTheirIdleTraffic` (20 commands at 12 KiB/s took 83 to 145 s in 3 runs without the backoff, and 27 to 39 s in 24 with it), `backoff_test.go` of the leader policy,
 `TestRepetitionsDoNotSaturateSlowUplinks` (32 KiB/s; 0 of 10 runs passed before, and 240 of 240 after), `TestLeaderGetsALargeCommandOnlyIfItReportsItMissing`,
