@@ -39,5 +39,4 @@ that cannot read its files loses the unread lines if the server is down for 2 mi
 A second attachment was rejected by reading. The engine passes the waiting output to the log driver before it serves any request, so the cache must supply that part. The attachment has neither timestamps nor offsets, so the two could be
 joined only by guessing from their content. A busy task would get a gap or repeated lines at each live restore, where its log is now exact.
 
-A task that exits while its log server hangs also loses its last 128 KB, without a warning, as in release 0.5.0. An independent tester (a model) found that. The engine feeds the log driver and the attachment from one blocking copy,
-and drops the rest 2 s after the exit. No fix was attempted. A stream that ends 2 s or more after the exit could mark a gap, but the engine ends it only once the server reads again, by when the agent is removing the container.
+A task that exits [on a full disk](loss-156-exit-on-a-full-disk-loses-logs.md) or [while its log server hangs](loss-157-hung-log-server-loses-last-lines.md) has an entry of its own.

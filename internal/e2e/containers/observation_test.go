@@ -173,3 +173,26 @@ func TestOutputOfAnOutageOfTheLogServerAfterALiveRestoreIsKept(t *testing.T) {
 	output := readNumbers()
 	knownissue.ExpectFailure(t, "LOSS-125", lo.Validate(output == formatNumbers(600), "the log has %d of 600 lines", strings.Count(output, "\n")))
 }
+
+// The output exceeds the engine's buffer for the log driver, and the rest fits the container's pipes.
+func TestLastOutputOfATaskThatExitsWhileItsLogServerHangsIsKept(t *testing.T) {
+	const lineCount = 1130
+	f := newFixture(t, 1)
+	f.pushBusybox()
+	socketPath := filepath.Join(t.TempDir(), "s")
+	syslog := lo.Must(net.ListenPacket("unixgram", socketPath))
+	defer syslog.Close()
+	f.expectSuccess("grant add report log-driver:syslog", "")
+	// The server's queue is full before the numbered lines begin.
+	f.expectExitCode("quorate service create --detach --name report --mode replicated-job --restart-condition none --log-driver syslog --log-opt syslog-address=unixgram://"+socketPath+
+		fmt.Sprintf(` REGISTRY/busybox sh -c 'busybox seq 1000; sleep 1; printf "n%%0998d\n" $(busybox seq %d); exit 3'`, lineCount), 0, "")
+	f.waitForOutput("service ps report", "exit status 3")
+	output, err := f.newShellCommand("quorate service logs --raw report 2>/dev/null").Output()
+	receivedCount := strings.Count(string(output), "n0")
+	if receivedCount < lineCount {
+		require.Error(t, err, "the log has %d of %d lines, and no gap", receivedCount, lineCount)
+		require.NoError(t, syslog.Close())
+		f.expectExitCode("quorate service logs report >/dev/null", 1, "1 gaps")
+	}
+	knownissue.ExpectFailure(t, "LOSS-157", lo.Validate(receivedCount == lineCount, "the log has %d of %d lines", receivedCount, lineCount))
+}

@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"net"
 	"os"
+	"path/filepath"
 	"time"
 
 	"github.com/moby/moby/client"
@@ -21,6 +22,16 @@ import (
 
 // collectorPollInterval is the time between the checks for the exit of a collector whose container has exited.
 const collectorPollInterval = 10 * time.Millisecond
+
+// readLogFile fails at the end of a log that lacks the last output of a collector, so that no reader takes it for complete.
+func (d *Driver) readLogFile(service string, taskID uint64, offset int64, maxBytes int) ([]byte, int64, error) {
+	incompleteErr := logcollector.CheckLog(d.logs.GetPath(service, taskID))
+	data, dataOffset, err := d.logs.Read(service, taskID, offset, maxBytes)
+	if incompleteErr != nil && len(data) < maxBytes {
+		return nil, 0, incompleteErr
+	}
+	return data, dataOffset, err
+}
 
 // startCollector precedes the start of the container.
 func (d *Driver) startCollector(ctx context.Context, t *task) error {
@@ -44,14 +55,15 @@ func (d *Driver) startCollector(ctx context.Context, t *task) error {
 		return err
 	}
 	defer log.Close()
-	return logcollector.Start(dialed.(*net.UnixConn), log, d.getStatePath(t.containerID, collectorFile), t.HasTerminal)
+	slotsPath := filepath.Join(d.config.Directory, "collectors.lock")
+	return logcollector.Start(dialed.(*net.UnixConn), log, d.getStatePath(t.containerID, collectorFile), slotsPath, t.HasTerminal)
 }
 
 // checkCollector reports whether a collector has written the output of t so far. Otherwise it sets t.output.collected, whose mutex is held.
 // The state file alone decides, because an agent of release 0.5.0 drops HasLogServer from the record.
 func (d *Driver) checkCollector(ctx context.Context, t *task, hasExited bool) (isCollected bool, err error) {
 	var end *logcollector.End
-	// The engine ends the stream 2 s after the exit, unless it has missed that exit.
+	// The engine ends the stream at the exit, unless it has missed that exit or the log server hangs.
 	waitCtx, cancel := context.WithTimeout(ctx, slowRequestTimeout)
 	defer cancel()
 	for {
@@ -63,6 +75,8 @@ func (d *Driver) checkCollector(ctx context.Context, t *task, hasExited bool) (i
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
 		return false, nil
+	case isCollected && hasExited:
+		return true, d.checkLateCollector(ctx, t)
 	case isCollected || err != nil:
 		return isCollected, err
 	case end == nil:
@@ -75,7 +89,23 @@ func (d *Driver) checkCollector(ctx context.Context, t *task, hasExited bool) (i
 		return false, err
 	}
 	finishedAt, err := time.Parse(time.RFC3339Nano, state.FinishedAt)
-	return err == nil && !finishedAt.After(end.Time), nil
+	if err != nil || finishedAt.After(end.Time) {
+		return false, nil //nolint:nilerr // The copy from the cache needs no finishedAt.
+	}
+	if deadline := finishedAt.Add(engineDrainTimeout); !end.Time.Before(deadline) {
+		err = d.markUndrainedOutput(ctx, t, func(logTail []byte) bool { return d.hasLogDriverCaughtUp(ctx, t, deadline, logTail) })
+	}
+	return true, err
+}
+
+// checkLateCollector handles a collector that still runs slowRequestTimeout after the exit of t.
+func (d *Driver) checkLateCollector(ctx context.Context, t *task) error {
+	if logcollector.HasStreamEnded(d.getStatePath(t.containerID, collectorFile)) {
+		d.config.Logger.Warn("the log collector of a task that has exited waits for free disk space", "task", t.ID)
+		return nil
+	}
+	// An engine whose log driver blocks has locked the container, and would not return its cache.
+	return d.markUndrainedOutput(ctx, t, func([]byte) bool { return false })
 }
 
 // endAbortedCollection follows a kill of the collector. The engine has stamped each line at another time,

@@ -73,7 +73,7 @@ func (d *Driver) ReadLog(service string, taskID uint64, offset int64, maxBytes i
 	hasExited := hasOutput && t.status.Exited
 	d.mutex.Unlock()
 	// A reader that is behind the copy needs nothing from the engine.
-	if data, dataOffset, err := d.logs.Read(service, taskID, offset, maxBytes); !hasOutput || offset > 0 && len(data) == maxBytes {
+	if data, dataOffset, err := d.readLogFile(service, taskID, offset, maxBytes); !hasOutput || offset > 0 && len(data) == maxBytes {
 		return data, dataOffset, err
 	}
 	// The copy outlasts this call, and a repeated call waits for the same one. A copy that began before the exit may lack
@@ -91,7 +91,7 @@ func (d *Driver) ReadLog(service string, taskID uint64, offset int64, maxBytes i
 	case <-time.After(tasklog.ReadTimeout):
 		return nil, 0, tasklog.ErrPending
 	}
-	return d.logs.Read(service, taskID, offset, maxBytes)
+	return d.readLogFile(service, taskID, offset, maxBytes)
 }
 
 // copyOutput appends the container's new output to its log file.

@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"github.com/moby/moby/api/pkg/stdcopy"
+	"golang.org/x/sys/unix"
 
 	"github.com/quorate/quorate/internal/worker/driver/logstore"
 )
@@ -26,7 +27,7 @@ import (
 const (
 	programName = "log-collector"
 
-	engineDescriptor, logDescriptor, stateDescriptor = 3, 4, 5
+	engineDescriptor, logDescriptor, stateDescriptor, slotsDescriptor = 3, 4, 5, 6
 	// removalPollInterval is the time between the checks that the state file exists. The engine does not end the stream of a container
 	// that is removed before its start.
 	removalPollInterval = 5 * time.Second
@@ -34,20 +35,28 @@ const (
 	writeRetryInterval = 500 * time.Millisecond
 )
 
+// collectorFiles holds the files of a collector. All collectors of a worker share slots.
+type collectorFiles struct{ log, state, slots *os.File }
+
 func init() {
 	if len(os.Args) == 0 || os.Args[0] != programName {
 		return
 	}
-	state := os.NewFile(stateDescriptor, "state")
-	go exitAfterRemoval(state)
-	collectOutput(os.NewFile(engineDescriptor, "engine"), os.NewFile(logDescriptor, "log"), state, os.Args[len(os.Args)-1] == "true")
+	files := collectorFiles{log: os.NewFile(logDescriptor, "log"), state: os.NewFile(stateDescriptor, "state"), slots: os.NewFile(slotsDescriptor, "slots")}
+	collectOutput(os.NewFile(engineDescriptor, "engine"), files, os.Args[len(os.Args)-1] == "true", time.Tick(removalPollInterval))
 	// os.Exit would run the exit hooks of the race detector and of coverage.
 	syscall.Exit(0)
 }
 
 // Start starts the collector of engine, which is attached to a container that has not started. It appends to log, and runs until the
-// stream ends or the file at statePath is removed. Start does nothing if a collector of that file runs.
-func Start(engine *net.UnixConn, log *os.File, statePath string, hasTerminal bool) error {
+// stream ends or the file at statePath is removed. With a slot in the file at slotsPath, it then waits until log has the output or is removed.
+// Start does nothing if a collector of statePath runs.
+func Start(engine *net.UnixConn, log *os.File, statePath, slotsPath string, hasTerminal bool) error {
+	slots, err := os.OpenFile(slotsPath, os.O_RDWR|os.O_CREATE, 0o600)
+	if err != nil {
+		return err
+	}
+	defer slots.Close()
 	state, err := os.OpenFile(statePath, os.O_RDWR|os.O_CREATE, 0o600)
 	if err != nil {
 		return err
@@ -63,7 +72,7 @@ func Start(engine *net.UnixConn, log *os.File, statePath string, hasTerminal boo
 	}
 	command := &exec.Cmd{
 		Path: "/proc/self/exe", Args: []string{programName, strconv.FormatBool(hasTerminal)}, Env: []string{"GOMAXPROCS=1"}, Dir: "/",
-		ExtraFiles: []*os.File{stream, log, state}, SysProcAttr: &syscall.SysProcAttr{Setsid: true},
+		ExtraFiles: []*os.File{stream, log, state, slots}, SysProcAttr: &syscall.SysProcAttr{Setsid: true},
 	}
 	if err == nil {
 		err = command.Start()
@@ -75,17 +84,15 @@ func Start(engine *net.UnixConn, log *os.File, statePath string, hasTerminal boo
 	return nil
 }
 
-func exitAfterRemoval(state *os.File) {
-	for range time.Tick(removalPollInterval) {
-		if info, err := state.Stat(); err == nil && info.Sys().(*syscall.Stat_t).Nlink == 0 {
-			syscall.Exit(1)
-		}
-	}
+func isRemoved(file *os.File) bool {
+	info, err := file.Stat()
+	return err == nil && info.Sys().(*syscall.Stat_t).Nlink == 0
 }
 
-// collectOutput returns once log has all output, and state the End.
-func collectOutput(engine io.Reader, log, state *os.File, hasTerminal bool) {
-	writer, ended := &lineWriter{log: log}, make(chan time.Time)
+// collectOutput returns once log has all output, and state the End. Output that waits for a full disk outlasts the removal of state.
+func collectOutput(engine io.Reader, files collectorFiles, hasTerminal bool, removalChecks <-chan time.Time) {
+	log, state := files.log, files.state
+	writer, ended := &lineWriter{log: log}, make(chan time.Time, 1)
 	go func() {
 		// A stream ends with an error if the engine is killed. It is complete up to there.
 		if hasTerminal {
@@ -97,12 +104,30 @@ func collectOutput(engine io.Reader, log, state *os.File, hasTerminal bool) {
 		ended <- time.Now()
 	}()
 	var endedAt time.Time
-	for retries := time.Tick(writeRetryInterval); ; {
+	for retries, hasSlot := time.Tick(writeRetryInterval), false; ; {
 		select {
 		case endedAt = <-ended:
+			// HasStreamEnded reads this size, which needs no free block.
+			_ = state.Truncate(1)
 		case <-retries:
+		case <-removalChecks:
+			if !isRemoved(state) {
+				continue
+			}
+			if writer.flushPending() || isRemoved(log) {
+				return
+			}
+			if hasSlot = hasSlot || acquireSlot(files.slots); !hasSlot {
+				_ = log.Chmod(discardedOutputMode)
+				return
+			}
 		}
-		if writer.flushPending() && !endedAt.IsZero() && writeEnd(log, state, endedAt) == nil {
+		switch isFlushed := writer.flushPending(); {
+		case endedAt.IsZero():
+		case !isFlushed:
+			// CheckLog reads this lock. The next iteration retries after an error.
+			_ = unix.Flock(int(log.Fd()), unix.LOCK_EX|unix.LOCK_NB)
+		case unix.Flock(int(log.Fd()), unix.LOCK_UN) == nil && writeEnd(log, state, endedAt) == nil:
 			return
 		}
 	}

@@ -28,7 +28,7 @@ func collectFrames(t *testing.T, frames ...string) string {
 	log, state := lo.Must(os.Create(store.Claim(driver.Identity{Service: "web", ID: 1}))), lo.Must(os.Create(filepath.Join(t.TempDir(), "state")))
 	defer log.Close()
 	defer state.Close()
-	collectOutput(bytes.NewReader(stream), log, state, false)
+	collectOutput(bytes.NewReader(stream), collectorFiles{log: log, state: state}, false, nil)
 	content, _ := lo.Must2(store.Read("web", 1, 0, 8*logstore.MaxLogBytes))
 	end, isRunning := lo.Must2(ReadState(state.Name()))
 	require.False(t, isRunning)

@@ -42,6 +42,12 @@ func ReadState(path string) (end *End, isRunning bool, _ error) {
 	return end, false, nil
 }
 
+// HasStreamEnded reports whether the collector of the file at path has received all output, which it may not have written yet.
+func HasStreamEnded(path string) bool {
+	info, err := os.Stat(path)
+	return err == nil && info.Size() > 0
+}
+
 // lockState locks state, unless it is locked already.
 func lockState(state *os.File) (isLocked bool, _ error) {
 	err := unix.Flock(int(state.Fd()), unix.LOCK_EX|unix.LOCK_NB)
