@@ -3,6 +3,7 @@ package docker
 import (
 	"bytes"
 	"context"
+	"slices"
 	"strconv"
 	"time"
 
@@ -22,8 +23,8 @@ const (
 	engineDrainTimeout = 2 * time.Second
 	// logDriverBacklogBytes is the least output that waits for a log driver while that blocks the copy.
 	logDriverBacklogBytes = 1e6
-	// comparedMessageCount is how many of the newest cached messages hasLogDriverCaughtUp looks for in the log.
-	comparedMessageCount = 30
+	// hasLogDriverCaughtUp requests the newest requestedMessageCount cached messages, and looks for comparedMessageCount of them in the log.
+	requestedMessageCount, comparedMessageCount = 1000, 30
 )
 
 // markUndrainedOutput appends tasklog.GapLine to the log of t, whose stream has outlasted engineDrainTimeout, unless the log is too short for a
@@ -42,28 +43,30 @@ func (d *Driver) markUndrainedOutput(ctx context.Context, t *task, hasCaughtUp f
 }
 
 // hasLogDriverCaughtUp reports whether the engine's cache shows that the log driver of t, which has exited, had reached logTail before deadline.
-// A backlog is stamped later if the server reads again, and is missing from the cache if the server closes the connection.
+// A backlog is stamped later if the server reads again, and is missing from the cache if the server closes the connection. A few later messages are
+// no backlog: the engine stamps an unterminated line at the end of the stream.
 func (d *Driver) hasLogDriverCaughtUp(ctx context.Context, t *task, deadline time.Time, logTail []byte) bool {
-	options := client.ContainerLogsOptions{ShowStdout: true, ShowStderr: true, Timestamps: true, Tail: strconv.Itoa(comparedMessageCount)}
+	options := client.ContainerLogsOptions{ShowStdout: true, ShowStderr: true, Timestamps: true, Tail: strconv.Itoa(requestedMessageCount)}
 	messages, err := d.openMessages(ctx, t, options, true)
 	if err != nil {
 		return false
 	}
 	defer messages.Close()
 	var newest [][]byte
+	lateBytes := 0
 	keepMessage := writerFunc(func(message []byte) {
-		newest = append(newest[max(0, len(newest)+1-comparedMessageCount):], bytes.Clone(message))
+		prefix, text, _ := bytes.Cut(message, []byte{' '})
+		if timestamp, err := time.Parse(time.RFC3339Nano, string(prefix)); err == nil && timestamp.Before(deadline) {
+			newest = append(newest[max(0, len(newest)+1-comparedMessageCount):], bytes.Clone(text))
+		} else {
+			lateBytes += len(text)
+		}
 	})
 	if t.HasTerminal {
 		err = copyLines(keepMessage, messages)
 	} else {
 		_, err = stdcopy.StdCopy(keepMessage, keepMessage, messages)
 	}
-	for _, message := range newest {
-		prefix, text, _ := bytes.Cut(message, []byte{' '})
-		if timestamp, err := time.Parse(time.RFC3339Nano, string(prefix)); err != nil || !timestamp.Before(deadline) || !bytes.Contains(logTail, text) {
-			return false
-		}
-	}
-	return err == nil && len(newest) > 0
+	isMissing := func(text []byte) bool { return !bytes.Contains(logTail, text) }
+	return err == nil && lateBytes < len(logTail) && len(newest) > 0 && !slices.ContainsFunc(newest, isMissing)
 }

@@ -43,16 +43,19 @@ func countGaps(log *os.File) int {
 func TestLateEndOfTheStreamIsAGapOnlyAfterABacklogOfTheLogDriver(t *testing.T) {
 	const lateDelay = 2 * engineDrainTimeout
 	for name, test := range map[string]struct {
-		lineCount, cachedCount int
-		endDelay, cacheDelay   time.Duration
-		expectedGapCount       int
+		// The cache has cachedCount lines, of which the last lateCount are stamped at the end of the stream.
+		lineCount, cachedCount, lateCount int
+		endDelay                          time.Duration
+		expectedGapCount                  int
 	}{
-		"server reads again":        {1200, 1200, lateDelay, lateDelay, 1},
-		"server closes":             {1200, 100, lateDelay, 0, 1},
-		"server has taken nothing":  {1200, 0, lateDelay, 0, 1},
-		"slow engine":               {1200, 1200, lateDelay, 0, 0},
-		"slow engine, short output": {900, 0, lateDelay, 0, 0},
-		"server is down":            {1200, 100, time.Second, 0, 0},
+		"server reads again":          {1200, 1200, 1100, lateDelay, 1},
+		"server reads slowly":         {1200, 110, 10, lateDelay, 1},
+		"server closes":               {1200, 100, 0, lateDelay, 1},
+		"server has taken nothing":    {1200, 0, 0, lateDelay, 1},
+		"slow engine":                 {1200, 1200, 0, lateDelay, 0},
+		"slow engine, late last line": {1200, 1200, 1, lateDelay, 0},
+		"slow engine, short output":   {900, 0, 0, lateDelay, 0},
+		"server is down":              {1200, 100, 0, time.Second, 0},
 	} {
 		t.Run(name, func(t *testing.T) {
 			e, finishedAt := newFakeEngine(t), time.Now()
@@ -60,7 +63,7 @@ func TestLateEndOfTheStreamIsAGapOnlyAfterABacklogOfTheLogDriver(t *testing.T) {
 			lo.Must(state.Write(logcollector.End{Time: finishedAt.Add(test.endDelay), LogSize: lo.Must(log.Stat()).Size()}.Encode()))
 			e.configure(func() {
 				e.logLines = lo.Times(test.cachedCount, func(number int) logLine {
-					return logLine{finishedAt.Add(test.cacheDelay), formatNumberedLine(number), false}
+					return logLine{finishedAt.Add(lo.Ternary(number < test.cachedCount-test.lateCount, 0, test.endDelay)), formatNumberedLine(number), false}
 				})
 			})
 			for range 2 {
