@@ -3,6 +3,8 @@ package worker
 import (
 	"time"
 
+	"github.com/samber/lo"
+
 	"github.com/quorate/quorate/internal/wire/streampb"
 	"github.com/quorate/quorate/internal/wire/workerpb"
 )
@@ -12,7 +14,7 @@ import (
 // more than its heartbeats on a congested path, and is slower to replace it. A faulty manager can cause that only for its own path.
 
 const (
-	// Each late reply adds congestionFactor times its delay to the time for which its path counts as congested, up to maxCongestionDuration.
+	// Each recurring late reply adds congestionFactor times its delay to the time for which its path counts as congested, up to maxCongestionDuration.
 	congestionFactor      = 10
 	maxCongestionDuration = 30 * time.Second
 	// One in congestedPollDivisor of the polls for congested paths is sent. It has no factor in common with the number of those
@@ -22,9 +24,19 @@ const (
 
 // recordReplyDelay must not get the response to a read, which also waits for commits.
 func (p *peer) recordReplyDelay(delay time.Duration, now time.Time) {
-	if delay >= streampb.LateReplyDelay {
-		p.congestedUntil = now.Add(min(max(p.congestedUntil.Sub(now), 0)+congestionFactor*delay, maxCongestionDuration))
+	if delay < streampb.LateReplyDelay {
+		return
 	}
+	if now.Sub(p.lastLateReplyAt) > maxCongestionDuration {
+		p.firstLateReplyAt = now
+	}
+	p.lastLateReplyAt = now
+	// One interruption delays all heartbeats that were sent during it. Only a later one shows that the path is overloaded.
+	duration := streampb.HeartbeatInterval
+	if sentAt := now.Add(-delay); !sentAt.Before(p.firstLateReplyAt) {
+		duration = min(max(p.congestedUntil.Sub(now), 0)+congestionFactor*delay, maxCongestionDuration)
+	}
+	p.congestedUntil = lo.Latest(p.congestedUntil, now.Add(duration))
 }
 
 // hasLateReplies is link.Config.HasLateReplies.

@@ -62,6 +62,31 @@ func TestCongestedPathsGetFewPollsInTurn(t *testing.T) {
 	}
 }
 
+// NET-124.
+func TestOneInterruptionDoesNotSlowThePollsAfterIt(t *testing.T) {
+	const interruption = 2800 * time.Millisecond
+	for interruptionCount, expectedCount := range map[int]int{1: 5, 2: 1} {
+		runWithCluster(t, func(t *testing.T, c *fakeCluster) {
+			c.startAgent()
+			p := c.createPoller(&fakeDataPath{})
+			for range interruptionCount {
+				endsAt := time.Now().Add(interruption + streampb.HeartbeatInterval/2)
+				c.configure(func() {
+					for _, manager := range c.managers {
+						manager.tamper = func(response *workerpb.WorkerResponse) bool {
+							stream := manager.stream
+							time.AfterFunc(time.Until(endsAt), func() { stream.Send(response) })
+							return false
+						}
+					}
+				})
+				advanceClock(time.Until(endsAt) + streampb.HeartbeatInterval)
+			}
+			require.Equal(t, [...]int{expectedCount, expectedCount, expectedCount, expectedCount}, c.countPolls(p, 5), "the polls after %d interruptions", interruptionCount)
+		})
+	}
+}
+
 func TestStatusOnACongestedPathWaitsForTheNextHeartbeat(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, c *fakeCluster) {
 		c.startAgent()

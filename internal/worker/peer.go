@@ -24,6 +24,8 @@ type peer struct {
 	lastHeartbeatNumber uint64
 	// congestedUntil is in the future while recent replies of the manager were late.
 	congestedUntil time.Time
+	// No two late replies between firstLateReplyAt and lastLateReplyAt are more than maxCongestionDuration apart.
+	firstLateReplyAt, lastLateReplyAt time.Time
 
 	// featureLevel and isOrchestrationPaused are from the manager's last heartbeat reply.
 	featureLevel          uint32
