@@ -273,6 +273,8 @@ type ClientResponse struct {
 	SecretComparison []byte `protobuf:"bytes,20,opt,name=secret_comparison,json=secretComparison,proto3" json:"secret_comparison,omitempty"`
 	// The response to ClientRequest.confirm_tasks_of.
 	TasksConfirmed bool `protobuf:"varint,21,opt,name=tasks_confirmed,json=tasksConfirmed,proto3" json:"tasks_confirmed,omitempty"`
+	// Accompanies tasks_confirmed: at most MaxListedUnservedPorts ports of the service.
+	UnservedPorts []*UnservedPort `protobuf:"bytes,23,rep,name=unserved_ports,json=unservedPorts,proto3" json:"unserved_ports,omitempty"`
 	// The manager's part of a ResultCertificate, if ReadRequest.signs_result was set and the result exists.
 	ResultSignature []byte       `protobuf:"bytes,22,opt,name=result_signature,json=resultSignature,proto3" json:"result_signature,omitempty"`
 	RaisePlan       *RaisePlan   `protobuf:"bytes,100,opt,name=raise_plan,json=raisePlan,proto3" json:"raise_plan,omitempty"`
@@ -403,6 +405,13 @@ func (x *ClientResponse) GetTasksConfirmed() bool {
 	return false
 }
 
+func (x *ClientResponse) GetUnservedPorts() []*UnservedPort {
+	if x != nil {
+		return x.UnservedPorts
+	}
+	return nil
+}
+
 func (x *ClientResponse) GetResultSignature() []byte {
 	if x != nil {
 		return x.ResultSignature
@@ -431,6 +440,77 @@ func (x *ClientResponse) GetAcceptances() *SignedBatch {
 	return nil
 }
 
+// UnservedPort is a published port that a worker does not serve, because a process of its machine has it.
+type UnservedPort struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Number uint32                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
+	IsUdp  bool                   `protobuf:"varint,2,opt,name=is_udp,json=isUdp,proto3" json:"is_udp,omitempty"`
+	// The process has closed the port, and the worker holds it for the restart of that process.
+	IsHeld bool `protobuf:"varint,3,opt,name=is_held,json=isHeld,proto3" json:"is_held,omitempty"`
+	// The worker's name, which the manager sets.
+	Worker        string `protobuf:"bytes,4,opt,name=worker,proto3" json:"worker,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UnservedPort) Reset() {
+	*x = UnservedPort{}
+	mi := &file_api_client_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UnservedPort) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UnservedPort) ProtoMessage() {}
+
+func (x *UnservedPort) ProtoReflect() protoreflect.Message {
+	mi := &file_api_client_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UnservedPort.ProtoReflect.Descriptor instead.
+func (*UnservedPort) Descriptor() ([]byte, []int) {
+	return file_api_client_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *UnservedPort) GetNumber() uint32 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *UnservedPort) GetIsUdp() bool {
+	if x != nil {
+		return x.IsUdp
+	}
+	return false
+}
+
+func (x *UnservedPort) GetIsHeld() bool {
+	if x != nil {
+		return x.IsHeld
+	}
+	return false
+}
+
+func (x *UnservedPort) GetWorker() string {
+	if x != nil {
+		return x.Worker
+	}
+	return ""
+}
+
 // Readiness is sent when a stream opens, every 250 ms, and when ready changes.
 type Readiness struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -448,7 +528,7 @@ type Readiness struct {
 
 func (x *Readiness) Reset() {
 	*x = Readiness{}
-	mi := &file_api_client_proto_msgTypes[3]
+	mi := &file_api_client_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -460,7 +540,7 @@ func (x *Readiness) String() string {
 func (*Readiness) ProtoMessage() {}
 
 func (x *Readiness) ProtoReflect() protoreflect.Message {
-	mi := &file_api_client_proto_msgTypes[3]
+	mi := &file_api_client_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -473,7 +553,7 @@ func (x *Readiness) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Readiness.ProtoReflect.Descriptor instead.
 func (*Readiness) Descriptor() ([]byte, []int) {
-	return file_api_client_proto_rawDescGZIP(), []int{3}
+	return file_api_client_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Readiness) GetReady() bool {
@@ -523,7 +603,7 @@ type ReceiptBatch struct {
 
 func (x *ReceiptBatch) Reset() {
 	*x = ReceiptBatch{}
-	mi := &file_api_client_proto_msgTypes[4]
+	mi := &file_api_client_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -535,7 +615,7 @@ func (x *ReceiptBatch) String() string {
 func (*ReceiptBatch) ProtoMessage() {}
 
 func (x *ReceiptBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_api_client_proto_msgTypes[4]
+	mi := &file_api_client_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -548,7 +628,7 @@ func (x *ReceiptBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReceiptBatch.ProtoReflect.Descriptor instead.
 func (*ReceiptBatch) Descriptor() ([]byte, []int) {
-	return file_api_client_proto_rawDescGZIP(), []int{4}
+	return file_api_client_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ReceiptBatch) GetCheckpoint() *CheckpointProof {
@@ -585,7 +665,7 @@ type ReadRequest struct {
 
 func (x *ReadRequest) Reset() {
 	*x = ReadRequest{}
-	mi := &file_api_client_proto_msgTypes[5]
+	mi := &file_api_client_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -597,7 +677,7 @@ func (x *ReadRequest) String() string {
 func (*ReadRequest) ProtoMessage() {}
 
 func (x *ReadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_client_proto_msgTypes[5]
+	mi := &file_api_client_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -610,7 +690,7 @@ func (x *ReadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadRequest.ProtoReflect.Descriptor instead.
 func (*ReadRequest) Descriptor() ([]byte, []int) {
-	return file_api_client_proto_rawDescGZIP(), []int{5}
+	return file_api_client_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ReadRequest) GetQuery() []byte {
@@ -658,7 +738,7 @@ type ReadOptions struct {
 
 func (x *ReadOptions) Reset() {
 	*x = ReadOptions{}
-	mi := &file_api_client_proto_msgTypes[6]
+	mi := &file_api_client_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -670,7 +750,7 @@ func (x *ReadOptions) String() string {
 func (*ReadOptions) ProtoMessage() {}
 
 func (x *ReadOptions) ProtoReflect() protoreflect.Message {
-	mi := &file_api_client_proto_msgTypes[6]
+	mi := &file_api_client_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -683,7 +763,7 @@ func (x *ReadOptions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadOptions.ProtoReflect.Descriptor instead.
 func (*ReadOptions) Descriptor() ([]byte, []int) {
-	return file_api_client_proto_rawDescGZIP(), []int{6}
+	return file_api_client_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ReadOptions) GetChangedSince() uint64 {
@@ -708,7 +788,7 @@ type ReadReply struct {
 
 func (x *ReadReply) Reset() {
 	*x = ReadReply{}
-	mi := &file_api_client_proto_msgTypes[7]
+	mi := &file_api_client_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -720,7 +800,7 @@ func (x *ReadReply) String() string {
 func (*ReadReply) ProtoMessage() {}
 
 func (x *ReadReply) ProtoReflect() protoreflect.Message {
-	mi := &file_api_client_proto_msgTypes[7]
+	mi := &file_api_client_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -733,7 +813,7 @@ func (x *ReadReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadReply.ProtoReflect.Descriptor instead.
 func (*ReadReply) Descriptor() ([]byte, []int) {
-	return file_api_client_proto_rawDescGZIP(), []int{7}
+	return file_api_client_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ReadReply) GetCertificate() *CommitCertificate {
@@ -780,7 +860,7 @@ type ManagerStatus struct {
 
 func (x *ManagerStatus) Reset() {
 	*x = ManagerStatus{}
-	mi := &file_api_client_proto_msgTypes[8]
+	mi := &file_api_client_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -792,7 +872,7 @@ func (x *ManagerStatus) String() string {
 func (*ManagerStatus) ProtoMessage() {}
 
 func (x *ManagerStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_client_proto_msgTypes[8]
+	mi := &file_api_client_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -805,7 +885,7 @@ func (x *ManagerStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ManagerStatus.ProtoReflect.Descriptor instead.
 func (*ManagerStatus) Descriptor() ([]byte, []int) {
-	return file_api_client_proto_rawDescGZIP(), []int{8}
+	return file_api_client_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ManagerStatus) GetPhase() string {
@@ -911,7 +991,7 @@ type PeerStatus struct {
 
 func (x *PeerStatus) Reset() {
 	*x = PeerStatus{}
-	mi := &file_api_client_proto_msgTypes[9]
+	mi := &file_api_client_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -923,7 +1003,7 @@ func (x *PeerStatus) String() string {
 func (*PeerStatus) ProtoMessage() {}
 
 func (x *PeerStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_client_proto_msgTypes[9]
+	mi := &file_api_client_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -936,7 +1016,7 @@ func (x *PeerStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerStatus.ProtoReflect.Descriptor instead.
 func (*PeerStatus) Descriptor() ([]byte, []int) {
-	return file_api_client_proto_rawDescGZIP(), []int{9}
+	return file_api_client_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *PeerStatus) GetIndex() uint32 {
@@ -997,7 +1077,7 @@ type BackupRequest struct {
 
 func (x *BackupRequest) Reset() {
 	*x = BackupRequest{}
-	mi := &file_api_client_proto_msgTypes[10]
+	mi := &file_api_client_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1009,7 +1089,7 @@ func (x *BackupRequest) String() string {
 func (*BackupRequest) ProtoMessage() {}
 
 func (x *BackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_client_proto_msgTypes[10]
+	mi := &file_api_client_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1022,7 +1102,7 @@ func (x *BackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupRequest.ProtoReflect.Descriptor instead.
 func (*BackupRequest) Descriptor() ([]byte, []int) {
-	return file_api_client_proto_rawDescGZIP(), []int{10}
+	return file_api_client_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *BackupRequest) GetHeight() uint64 {
@@ -1066,7 +1146,7 @@ type VotedBlock struct {
 
 func (x *VotedBlock) Reset() {
 	*x = VotedBlock{}
-	mi := &file_api_client_proto_msgTypes[11]
+	mi := &file_api_client_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1078,7 +1158,7 @@ func (x *VotedBlock) String() string {
 func (*VotedBlock) ProtoMessage() {}
 
 func (x *VotedBlock) ProtoReflect() protoreflect.Message {
-	mi := &file_api_client_proto_msgTypes[11]
+	mi := &file_api_client_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1091,7 +1171,7 @@ func (x *VotedBlock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VotedBlock.ProtoReflect.Descriptor instead.
 func (*VotedBlock) Descriptor() ([]byte, []int) {
-	return file_api_client_proto_rawDescGZIP(), []int{11}
+	return file_api_client_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *VotedBlock) GetVoter() uint32 {
@@ -1139,7 +1219,7 @@ type ManagerVotes struct {
 
 func (x *ManagerVotes) Reset() {
 	*x = ManagerVotes{}
-	mi := &file_api_client_proto_msgTypes[12]
+	mi := &file_api_client_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1151,7 +1231,7 @@ func (x *ManagerVotes) String() string {
 func (*ManagerVotes) ProtoMessage() {}
 
 func (x *ManagerVotes) ProtoReflect() protoreflect.Message {
-	mi := &file_api_client_proto_msgTypes[12]
+	mi := &file_api_client_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1164,7 +1244,7 @@ func (x *ManagerVotes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ManagerVotes.ProtoReflect.Descriptor instead.
 func (*ManagerVotes) Descriptor() ([]byte, []int) {
-	return file_api_client_proto_rawDescGZIP(), []int{12}
+	return file_api_client_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ManagerVotes) GetHighestCommit() *CommitCertificate {
@@ -1211,7 +1291,7 @@ type BackupReply struct {
 
 func (x *BackupReply) Reset() {
 	*x = BackupReply{}
-	mi := &file_api_client_proto_msgTypes[13]
+	mi := &file_api_client_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1223,7 +1303,7 @@ func (x *BackupReply) String() string {
 func (*BackupReply) ProtoMessage() {}
 
 func (x *BackupReply) ProtoReflect() protoreflect.Message {
-	mi := &file_api_client_proto_msgTypes[13]
+	mi := &file_api_client_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1236,7 +1316,7 @@ func (x *BackupReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupReply.ProtoReflect.Descriptor instead.
 func (*BackupReply) Descriptor() ([]byte, []int) {
-	return file_api_client_proto_rawDescGZIP(), []int{13}
+	return file_api_client_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *BackupReply) GetDigest() []byte {
@@ -1288,7 +1368,7 @@ type RelayMessage struct {
 
 func (x *RelayMessage) Reset() {
 	*x = RelayMessage{}
-	mi := &file_api_client_proto_msgTypes[14]
+	mi := &file_api_client_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1300,7 +1380,7 @@ func (x *RelayMessage) String() string {
 func (*RelayMessage) ProtoMessage() {}
 
 func (x *RelayMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_api_client_proto_msgTypes[14]
+	mi := &file_api_client_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1313,7 +1393,7 @@ func (x *RelayMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayMessage.ProtoReflect.Descriptor instead.
 func (*RelayMessage) Descriptor() ([]byte, []int) {
-	return file_api_client_proto_rawDescGZIP(), []int{14}
+	return file_api_client_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *RelayMessage) GetId() uint64 {
@@ -1371,7 +1451,7 @@ const file_api_client_proto_rawDesc = "" +
 	"\x10SecretComparison\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12#\n" +
-	"\rblinded_value\x18\x03 \x01(\fR\fblindedValue\"\x8a\x06\n" +
+	"\rblinded_value\x18\x03 \x01(\fR\fblindedValue\"\xcb\x06\n" +
 	"\x0eClientResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05error\x18\x02 \x01(\tR\x05error\x123\n" +
@@ -1387,12 +1467,18 @@ const file_api_client_proto_rawDesc = "" +
 	"\vread_height\x18\v \x01(\x04R\n" +
 	"readHeight\x12+\n" +
 	"\x11secret_comparison\x18\x14 \x01(\fR\x10secretComparison\x12'\n" +
-	"\x0ftasks_confirmed\x18\x15 \x01(\bR\x0etasksConfirmed\x12)\n" +
+	"\x0ftasks_confirmed\x18\x15 \x01(\bR\x0etasksConfirmed\x12?\n" +
+	"\x0eunserved_ports\x18\x17 \x03(\v2\x18.quorate.v1.UnservedPortR\runservedPorts\x12)\n" +
 	"\x10result_signature\x18\x16 \x01(\fR\x0fresultSignature\x124\n" +
 	"\n" +
 	"raise_plan\x18d \x01(\v2\x15.quorate.v1.RaisePlanR\traisePlan\x124\n" +
 	"\bdealings\x18\xa0\x01 \x01(\v2\x17.quorate.v1.SignedBatchR\bdealings\x12:\n" +
-	"\vacceptances\x18\xa1\x01 \x01(\v2\x17.quorate.v1.SignedBatchR\vacceptances\"\x8f\x01\n" +
+	"\vacceptances\x18\xa1\x01 \x01(\v2\x17.quorate.v1.SignedBatchR\vacceptances\"n\n" +
+	"\fUnservedPort\x12\x16\n" +
+	"\x06number\x18\x01 \x01(\rR\x06number\x12\x15\n" +
+	"\x06is_udp\x18\x02 \x01(\bR\x05isUdp\x12\x17\n" +
+	"\ais_held\x18\x03 \x01(\bR\x06isHeld\x12\x16\n" +
+	"\x06worker\x18\x04 \x01(\tR\x06worker\"\x8f\x01\n" +
 	"\tReadiness\x12\x14\n" +
 	"\x05ready\x18\x01 \x01(\bR\x05ready\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x19\n" +
@@ -1483,64 +1569,66 @@ func file_api_client_proto_rawDescGZIP() []byte {
 	return file_api_client_proto_rawDescData
 }
 
-var file_api_client_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_api_client_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_api_client_proto_goTypes = []any{
 	(*ClientRequest)(nil),     // 0: quorate.v1.ClientRequest
 	(*SecretComparison)(nil),  // 1: quorate.v1.SecretComparison
 	(*ClientResponse)(nil),    // 2: quorate.v1.ClientResponse
-	(*Readiness)(nil),         // 3: quorate.v1.Readiness
-	(*ReceiptBatch)(nil),      // 4: quorate.v1.ReceiptBatch
-	(*ReadRequest)(nil),       // 5: quorate.v1.ReadRequest
-	(*ReadOptions)(nil),       // 6: quorate.v1.ReadOptions
-	(*ReadReply)(nil),         // 7: quorate.v1.ReadReply
-	(*ManagerStatus)(nil),     // 8: quorate.v1.ManagerStatus
-	(*PeerStatus)(nil),        // 9: quorate.v1.PeerStatus
-	(*BackupRequest)(nil),     // 10: quorate.v1.BackupRequest
-	(*VotedBlock)(nil),        // 11: quorate.v1.VotedBlock
-	(*ManagerVotes)(nil),      // 12: quorate.v1.ManagerVotes
-	(*BackupReply)(nil),       // 13: quorate.v1.BackupReply
-	(*RelayMessage)(nil),      // 14: quorate.v1.RelayMessage
-	(*SignedCommand)(nil),     // 15: quorate.v1.SignedCommand
-	(*DealRequest)(nil),       // 16: quorate.v1.DealRequest
-	(*AcceptRequest)(nil),     // 17: quorate.v1.AcceptRequest
-	(*KeyOffer)(nil),          // 18: quorate.v1.KeyOffer
-	(*RaisePlan)(nil),         // 19: quorate.v1.RaisePlan
-	(*SignedBatch)(nil),       // 20: quorate.v1.SignedBatch
-	(*CheckpointProof)(nil),   // 21: quorate.v1.CheckpointProof
-	(*Receipt)(nil),           // 22: quorate.v1.Receipt
-	(*CommitCertificate)(nil), // 23: quorate.v1.CommitCertificate
+	(*UnservedPort)(nil),      // 3: quorate.v1.UnservedPort
+	(*Readiness)(nil),         // 4: quorate.v1.Readiness
+	(*ReceiptBatch)(nil),      // 5: quorate.v1.ReceiptBatch
+	(*ReadRequest)(nil),       // 6: quorate.v1.ReadRequest
+	(*ReadOptions)(nil),       // 7: quorate.v1.ReadOptions
+	(*ReadReply)(nil),         // 8: quorate.v1.ReadReply
+	(*ManagerStatus)(nil),     // 9: quorate.v1.ManagerStatus
+	(*PeerStatus)(nil),        // 10: quorate.v1.PeerStatus
+	(*BackupRequest)(nil),     // 11: quorate.v1.BackupRequest
+	(*VotedBlock)(nil),        // 12: quorate.v1.VotedBlock
+	(*ManagerVotes)(nil),      // 13: quorate.v1.ManagerVotes
+	(*BackupReply)(nil),       // 14: quorate.v1.BackupReply
+	(*RelayMessage)(nil),      // 15: quorate.v1.RelayMessage
+	(*SignedCommand)(nil),     // 16: quorate.v1.SignedCommand
+	(*DealRequest)(nil),       // 17: quorate.v1.DealRequest
+	(*AcceptRequest)(nil),     // 18: quorate.v1.AcceptRequest
+	(*KeyOffer)(nil),          // 19: quorate.v1.KeyOffer
+	(*RaisePlan)(nil),         // 20: quorate.v1.RaisePlan
+	(*SignedBatch)(nil),       // 21: quorate.v1.SignedBatch
+	(*CheckpointProof)(nil),   // 22: quorate.v1.CheckpointProof
+	(*Receipt)(nil),           // 23: quorate.v1.Receipt
+	(*CommitCertificate)(nil), // 24: quorate.v1.CommitCertificate
 }
 var file_api_client_proto_depIdxs = []int32{
-	15, // 0: quorate.v1.ClientRequest.commands:type_name -> quorate.v1.SignedCommand
-	5,  // 1: quorate.v1.ClientRequest.read:type_name -> quorate.v1.ReadRequest
-	14, // 2: quorate.v1.ClientRequest.relay:type_name -> quorate.v1.RelayMessage
-	10, // 3: quorate.v1.ClientRequest.backup:type_name -> quorate.v1.BackupRequest
+	16, // 0: quorate.v1.ClientRequest.commands:type_name -> quorate.v1.SignedCommand
+	6,  // 1: quorate.v1.ClientRequest.read:type_name -> quorate.v1.ReadRequest
+	15, // 2: quorate.v1.ClientRequest.relay:type_name -> quorate.v1.RelayMessage
+	11, // 3: quorate.v1.ClientRequest.backup:type_name -> quorate.v1.BackupRequest
 	1,  // 4: quorate.v1.ClientRequest.secret_comparison:type_name -> quorate.v1.SecretComparison
-	16, // 5: quorate.v1.ClientRequest.deal:type_name -> quorate.v1.DealRequest
-	17, // 6: quorate.v1.ClientRequest.accept:type_name -> quorate.v1.AcceptRequest
-	3,  // 7: quorate.v1.ClientResponse.readiness:type_name -> quorate.v1.Readiness
-	4,  // 8: quorate.v1.ClientResponse.receipts:type_name -> quorate.v1.ReceiptBatch
-	7,  // 9: quorate.v1.ClientResponse.read:type_name -> quorate.v1.ReadReply
-	8,  // 10: quorate.v1.ClientResponse.status:type_name -> quorate.v1.ManagerStatus
-	18, // 11: quorate.v1.ClientResponse.key_offer:type_name -> quorate.v1.KeyOffer
-	14, // 12: quorate.v1.ClientResponse.relay:type_name -> quorate.v1.RelayMessage
-	13, // 13: quorate.v1.ClientResponse.backup:type_name -> quorate.v1.BackupReply
-	19, // 14: quorate.v1.ClientResponse.raise_plan:type_name -> quorate.v1.RaisePlan
-	20, // 15: quorate.v1.ClientResponse.dealings:type_name -> quorate.v1.SignedBatch
-	20, // 16: quorate.v1.ClientResponse.acceptances:type_name -> quorate.v1.SignedBatch
-	21, // 17: quorate.v1.ReceiptBatch.checkpoint:type_name -> quorate.v1.CheckpointProof
-	22, // 18: quorate.v1.ReceiptBatch.receipts:type_name -> quorate.v1.Receipt
-	23, // 19: quorate.v1.ReadReply.certificate:type_name -> quorate.v1.CommitCertificate
-	9,  // 20: quorate.v1.ManagerStatus.peers:type_name -> quorate.v1.PeerStatus
-	11, // 21: quorate.v1.BackupRequest.salvaged_blocks:type_name -> quorate.v1.VotedBlock
-	23, // 22: quorate.v1.ManagerVotes.highest_commit:type_name -> quorate.v1.CommitCertificate
-	23, // 23: quorate.v1.BackupReply.certificate:type_name -> quorate.v1.CommitCertificate
-	12, // 24: quorate.v1.BackupReply.votes:type_name -> quorate.v1.ManagerVotes
-	25, // [25:25] is the sub-list for method output_type
-	25, // [25:25] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	17, // 5: quorate.v1.ClientRequest.deal:type_name -> quorate.v1.DealRequest
+	18, // 6: quorate.v1.ClientRequest.accept:type_name -> quorate.v1.AcceptRequest
+	4,  // 7: quorate.v1.ClientResponse.readiness:type_name -> quorate.v1.Readiness
+	5,  // 8: quorate.v1.ClientResponse.receipts:type_name -> quorate.v1.ReceiptBatch
+	8,  // 9: quorate.v1.ClientResponse.read:type_name -> quorate.v1.ReadReply
+	9,  // 10: quorate.v1.ClientResponse.status:type_name -> quorate.v1.ManagerStatus
+	19, // 11: quorate.v1.ClientResponse.key_offer:type_name -> quorate.v1.KeyOffer
+	15, // 12: quorate.v1.ClientResponse.relay:type_name -> quorate.v1.RelayMessage
+	14, // 13: quorate.v1.ClientResponse.backup:type_name -> quorate.v1.BackupReply
+	3,  // 14: quorate.v1.ClientResponse.unserved_ports:type_name -> quorate.v1.UnservedPort
+	20, // 15: quorate.v1.ClientResponse.raise_plan:type_name -> quorate.v1.RaisePlan
+	21, // 16: quorate.v1.ClientResponse.dealings:type_name -> quorate.v1.SignedBatch
+	21, // 17: quorate.v1.ClientResponse.acceptances:type_name -> quorate.v1.SignedBatch
+	22, // 18: quorate.v1.ReceiptBatch.checkpoint:type_name -> quorate.v1.CheckpointProof
+	23, // 19: quorate.v1.ReceiptBatch.receipts:type_name -> quorate.v1.Receipt
+	24, // 20: quorate.v1.ReadReply.certificate:type_name -> quorate.v1.CommitCertificate
+	10, // 21: quorate.v1.ManagerStatus.peers:type_name -> quorate.v1.PeerStatus
+	12, // 22: quorate.v1.BackupRequest.salvaged_blocks:type_name -> quorate.v1.VotedBlock
+	24, // 23: quorate.v1.ManagerVotes.highest_commit:type_name -> quorate.v1.CommitCertificate
+	24, // 24: quorate.v1.BackupReply.certificate:type_name -> quorate.v1.CommitCertificate
+	13, // 25: quorate.v1.BackupReply.votes:type_name -> quorate.v1.ManagerVotes
+	26, // [26:26] is the sub-list for method output_type
+	26, // [26:26] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_api_client_proto_init() }
@@ -1558,7 +1646,7 @@ func file_api_client_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_client_proto_rawDesc), len(file_api_client_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   15,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

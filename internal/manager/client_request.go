@@ -93,7 +93,8 @@ func (m *Manager) respondToRequest(ctx context.Context, client *clientStream, re
 		response.RaisePlan, err = m.planRaise(ctx)
 	}
 	if err == nil && request.ConfirmTasksOf != "" {
-		err, response.TasksConfirmed = m.dispatcher.ConfirmTasks(ctx, key, request.ConfirmTasksOf), true
+		response.UnservedPorts, err = m.dispatcher.ConfirmTasks(ctx, key, request.ConfirmTasksOf)
+		response.TasksConfirmed = true
 	}
 	if err != nil {
 		return &api.ClientResponse{Id: request.Id, Error: err.Error()}

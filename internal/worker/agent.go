@@ -243,6 +243,9 @@ func (a *Agent) Run(parent context.Context) error {
 
 	a.startDirectoryPoller(ctx)
 	a.startSwarmViewPollers(ctx)
+	if reporter, isReporter := a.config.Driver.(driver.PortReporter); isReporter {
+		a.background.Go(func() { a.reportUnservedPorts(ctx, reporter) })
+	}
 	link.Maintain(ctx, link.Config{
 		Network: a.config.Network,
 		Channel: transport.ChannelWorker,

@@ -22,7 +22,6 @@ type script struct {
 var knownIssues = []knownIssue{
 	{id: "TOOL-8", scripts: []script{{path: "operations/level1-raise-reruns-job.py", dependsOnTiming: true, oldCommit: release.Level1Commit}}},
 	{id: "NET-98", scripts: []script{{path: "containers/new-client-misses-stopped-agent.sh"}}},
-	{id: "CLIENT-75", scripts: []script{{path: "containers/port-handover-is-silent.sh"}}},
 	{id: "TASK-215", scripts: []script{{path: "containers/log-cache-ignores-limits.sh"}}},
 	{id: "NET-39", scripts: []script{{path: "containers/engine-shows-no-traffic.sh"}}},
 }

@@ -42,15 +42,17 @@ func (d *Dispatcher) scheduleProbe(worker *workerStream) {
 	}
 }
 
-// ConfirmTasks returns nil once every task that a fresh state shows as running in service has been seen to run after the call.
-func (d *Dispatcher) ConfirmTasks(ctx context.Context, clientKey certificate.PublicKey, service string) error {
+// ConfirmTasks succeeds once every task that a fresh state shows as running in service has been seen to run after the call.
+// It also returns the published ports of service that workers have reported as unserved by then.
+func (d *Dispatcher) ConfirmTasks(ctx context.Context, clientKey certificate.PublicKey, service string) ([]*api.UnservedPort, error) {
 	committed, err := d.config.Freshness.WaitForRead(ctx)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	query := &api.Query{Kind: api.QueryKind_QUERY_KIND_SERVICE, Service: service, OmitTasks: true}
-	if result := committed.State.Query(clientKey, query); result.Code != api.ResultCode_RESULT_CODE_APPLIED {
-		return errors.New(result.Message)
+	result := committed.State.Query(clientKey, query)
+	if result.Code != api.ResultCode_RESULT_CODE_APPLIED {
+		return nil, errors.New(result.Message)
 	}
 	fleet, earlierProbeID := committed.State.Fleet(), d.lastProbeID.Load()
 	var taskIDs map[uint32][]uint64
@@ -65,7 +67,7 @@ func (d *Dispatcher) ConfirmTasks(ctx context.Context, clientKey certificate.Pub
 		return cost
 	})
 	if err != nil {
-		return err
+		return nil, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, confirmationTimeout)
 	defer cancel()
@@ -73,12 +75,15 @@ func (d *Dispatcher) ConfirmTasks(ctx context.Context, clientKey certificate.Pub
 		name, worker := fleet.GetWorkerSpec(index).GetName(), d.workers.find(index)
 		for worker == nil || worker.probes.lastEchoedID.Load() <= earlierProbeID {
 			if worker == nil || wait.Sleep(ctx, probeDelay) != nil {
-				return fmt.Errorf("worker %q does not respond", name)
+				return nil, fmt.Errorf("worker %q does not respond", name)
 			}
 		}
 		if !d.config.Witness.AreTasksLive(worker.stream.PeerKey(), taskIDs[index]) {
-			return fmt.Errorf("a task has exited on worker %q", name)
+			return nil, fmt.Errorf("a task has exited on worker %q", name)
 		}
 	}
-	return nil
+	getWorkerName := func(index uint32) string { return fleet.GetWorkerSpec(index).GetName() }
+	unserved, examinedCount := d.workers.unservedPorts.list(result.Services[0].GetSpec().GetTask().GetPorts(), taskIDs, getWorkerName)
+	d.resources.confirmedTasks.Charge(clientKey, float64(examinedCount), time.Now())
+	return unserved, nil
 }

@@ -10,6 +10,8 @@ import (
 type workerRegistry struct {
 	mutex   sync.RWMutex
 	streams map[uint32]*workerStream
+
+	unservedPorts unservedPortTable
 }
 
 func newWorkerRegistry() *workerRegistry { return &workerRegistry{streams: map[uint32]*workerStream{}} }
@@ -24,6 +26,7 @@ func (r *workerRegistry) add(worker *workerStream) {
 }
 
 func (r *workerRegistry) remove(worker *workerStream) {
+	r.unservedPorts.replace(worker, nil)
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if r.streams[worker.index] == worker {

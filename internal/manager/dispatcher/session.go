@@ -140,6 +140,9 @@ func (s *session) handleWorkerRequest(request *workerpb.WorkerRequest) error {
 	if request.ProbeReply != 0 {
 		d.recordProbeReply(worker, request.ProbeReply)
 	}
+	if request.UnservedPorts != nil {
+		d.workers.unservedPorts.replace(worker, request.UnservedPorts.Ports)
+	}
 	if request.Status != nil {
 		if d.workers.find(worker.index) != worker {
 			return errNewerStream

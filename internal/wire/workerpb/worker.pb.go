@@ -461,6 +461,7 @@ type WorkerRequest struct {
 	// From feature level 5.
 	Volumes       *VolumeStatus     `protobuf:"bytes,100,opt,name=volumes,proto3" json:"volumes,omitempty"`
 	SwarmView     *SwarmViewRequest `protobuf:"bytes,210,opt,name=swarm_view,json=swarmView,proto3" json:"swarm_view,omitempty"`
+	UnservedPorts *UnservedPorts    `protobuf:"bytes,211,opt,name=unserved_ports,json=unservedPorts,proto3" json:"unserved_ports,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -565,6 +566,59 @@ func (x *WorkerRequest) GetSwarmView() *SwarmViewRequest {
 	return nil
 }
 
+func (x *WorkerRequest) GetUnservedPorts() *UnservedPorts {
+	if x != nil {
+		return x.UnservedPorts
+	}
+	return nil
+}
+
+// UnservedPorts replaces the previous list on the stream, which is empty at first.
+type UnservedPorts struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// At most MaxUnservedPorts.
+	Ports         []*api.UnservedPort `protobuf:"bytes,1,rep,name=ports,proto3" json:"ports,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UnservedPorts) Reset() {
+	*x = UnservedPorts{}
+	mi := &file_internal_wire_workerpb_worker_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UnservedPorts) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UnservedPorts) ProtoMessage() {}
+
+func (x *UnservedPorts) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_workerpb_worker_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UnservedPorts.ProtoReflect.Descriptor instead.
+func (*UnservedPorts) Descriptor() ([]byte, []int) {
+	return file_internal_wire_workerpb_worker_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *UnservedPorts) GetPorts() []*api.UnservedPort {
+	if x != nil {
+		return x.Ports
+	}
+	return nil
+}
+
 // VolumeStatus describes the agent's store. Each one replaces the previous one on the stream.
 type VolumeStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -581,7 +635,7 @@ type VolumeStatus struct {
 
 func (x *VolumeStatus) Reset() {
 	*x = VolumeStatus{}
-	mi := &file_internal_wire_workerpb_worker_proto_msgTypes[5]
+	mi := &file_internal_wire_workerpb_worker_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -593,7 +647,7 @@ func (x *VolumeStatus) String() string {
 func (*VolumeStatus) ProtoMessage() {}
 
 func (x *VolumeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_workerpb_worker_proto_msgTypes[5]
+	mi := &file_internal_wire_workerpb_worker_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -606,7 +660,7 @@ func (x *VolumeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VolumeStatus.ProtoReflect.Descriptor instead.
 func (*VolumeStatus) Descriptor() ([]byte, []int) {
-	return file_internal_wire_workerpb_worker_proto_rawDescGZIP(), []int{5}
+	return file_internal_wire_workerpb_worker_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *VolumeStatus) GetStore() *api.VolumeStoreStatus {
@@ -651,7 +705,7 @@ type AgentDescription struct {
 
 func (x *AgentDescription) Reset() {
 	*x = AgentDescription{}
-	mi := &file_internal_wire_workerpb_worker_proto_msgTypes[6]
+	mi := &file_internal_wire_workerpb_worker_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -663,7 +717,7 @@ func (x *AgentDescription) String() string {
 func (*AgentDescription) ProtoMessage() {}
 
 func (x *AgentDescription) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_workerpb_worker_proto_msgTypes[6]
+	mi := &file_internal_wire_workerpb_worker_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -676,7 +730,7 @@ func (x *AgentDescription) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AgentDescription.ProtoReflect.Descriptor instead.
 func (*AgentDescription) Descriptor() ([]byte, []int) {
-	return file_internal_wire_workerpb_worker_proto_rawDescGZIP(), []int{6}
+	return file_internal_wire_workerpb_worker_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *AgentDescription) GetInstanceId() uint64 {
@@ -765,7 +819,7 @@ type WorkerResponse struct {
 
 func (x *WorkerResponse) Reset() {
 	*x = WorkerResponse{}
-	mi := &file_internal_wire_workerpb_worker_proto_msgTypes[7]
+	mi := &file_internal_wire_workerpb_worker_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -777,7 +831,7 @@ func (x *WorkerResponse) String() string {
 func (*WorkerResponse) ProtoMessage() {}
 
 func (x *WorkerResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_workerpb_worker_proto_msgTypes[7]
+	mi := &file_internal_wire_workerpb_worker_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -790,7 +844,7 @@ func (x *WorkerResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WorkerResponse.ProtoReflect.Descriptor instead.
 func (*WorkerResponse) Descriptor() ([]byte, []int) {
-	return file_internal_wire_workerpb_worker_proto_rawDescGZIP(), []int{7}
+	return file_internal_wire_workerpb_worker_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *WorkerResponse) GetHeartbeat() *HeartbeatReply {
@@ -914,7 +968,7 @@ type Heartbeat struct {
 
 func (x *Heartbeat) Reset() {
 	*x = Heartbeat{}
-	mi := &file_internal_wire_workerpb_worker_proto_msgTypes[8]
+	mi := &file_internal_wire_workerpb_worker_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -926,7 +980,7 @@ func (x *Heartbeat) String() string {
 func (*Heartbeat) ProtoMessage() {}
 
 func (x *Heartbeat) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_workerpb_worker_proto_msgTypes[8]
+	mi := &file_internal_wire_workerpb_worker_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -939,7 +993,7 @@ func (x *Heartbeat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Heartbeat.ProtoReflect.Descriptor instead.
 func (*Heartbeat) Descriptor() ([]byte, []int) {
-	return file_internal_wire_workerpb_worker_proto_rawDescGZIP(), []int{8}
+	return file_internal_wire_workerpb_worker_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Heartbeat) GetNumber() uint64 {
@@ -1042,7 +1096,7 @@ type HeartbeatReply struct {
 
 func (x *HeartbeatReply) Reset() {
 	*x = HeartbeatReply{}
-	mi := &file_internal_wire_workerpb_worker_proto_msgTypes[9]
+	mi := &file_internal_wire_workerpb_worker_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1054,7 +1108,7 @@ func (x *HeartbeatReply) String() string {
 func (*HeartbeatReply) ProtoMessage() {}
 
 func (x *HeartbeatReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_workerpb_worker_proto_msgTypes[9]
+	mi := &file_internal_wire_workerpb_worker_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1067,7 +1121,7 @@ func (x *HeartbeatReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeartbeatReply.ProtoReflect.Descriptor instead.
 func (*HeartbeatReply) Descriptor() ([]byte, []int) {
-	return file_internal_wire_workerpb_worker_proto_rawDescGZIP(), []int{9}
+	return file_internal_wire_workerpb_worker_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *HeartbeatReply) GetNumber() uint64 {
@@ -1147,7 +1201,7 @@ type WorkerStatus struct {
 
 func (x *WorkerStatus) Reset() {
 	*x = WorkerStatus{}
-	mi := &file_internal_wire_workerpb_worker_proto_msgTypes[10]
+	mi := &file_internal_wire_workerpb_worker_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1159,7 +1213,7 @@ func (x *WorkerStatus) String() string {
 func (*WorkerStatus) ProtoMessage() {}
 
 func (x *WorkerStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_workerpb_worker_proto_msgTypes[10]
+	mi := &file_internal_wire_workerpb_worker_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1172,7 +1226,7 @@ func (x *WorkerStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WorkerStatus.ProtoReflect.Descriptor instead.
 func (*WorkerStatus) Descriptor() ([]byte, []int) {
-	return file_internal_wire_workerpb_worker_proto_rawDescGZIP(), []int{10}
+	return file_internal_wire_workerpb_worker_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *WorkerStatus) GetComplete() bool {
@@ -1222,7 +1276,7 @@ type SecretRequest struct {
 
 func (x *SecretRequest) Reset() {
 	*x = SecretRequest{}
-	mi := &file_internal_wire_workerpb_worker_proto_msgTypes[11]
+	mi := &file_internal_wire_workerpb_worker_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1234,7 +1288,7 @@ func (x *SecretRequest) String() string {
 func (*SecretRequest) ProtoMessage() {}
 
 func (x *SecretRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_workerpb_worker_proto_msgTypes[11]
+	mi := &file_internal_wire_workerpb_worker_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1247,7 +1301,7 @@ func (x *SecretRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SecretRequest.ProtoReflect.Descriptor instead.
 func (*SecretRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_workerpb_worker_proto_rawDescGZIP(), []int{11}
+	return file_internal_wire_workerpb_worker_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *SecretRequest) GetId() uint64 {
@@ -1284,7 +1338,7 @@ type SecretReply struct {
 
 func (x *SecretReply) Reset() {
 	*x = SecretReply{}
-	mi := &file_internal_wire_workerpb_worker_proto_msgTypes[12]
+	mi := &file_internal_wire_workerpb_worker_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1296,7 +1350,7 @@ func (x *SecretReply) String() string {
 func (*SecretReply) ProtoMessage() {}
 
 func (x *SecretReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_workerpb_worker_proto_msgTypes[12]
+	mi := &file_internal_wire_workerpb_worker_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1309,7 +1363,7 @@ func (x *SecretReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SecretReply.ProtoReflect.Descriptor instead.
 func (*SecretReply) Descriptor() ([]byte, []int) {
-	return file_internal_wire_workerpb_worker_proto_rawDescGZIP(), []int{12}
+	return file_internal_wire_workerpb_worker_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *SecretReply) GetId() uint64 {
@@ -1353,7 +1407,7 @@ type PushedShare struct {
 
 func (x *PushedShare) Reset() {
 	*x = PushedShare{}
-	mi := &file_internal_wire_workerpb_worker_proto_msgTypes[13]
+	mi := &file_internal_wire_workerpb_worker_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1365,7 +1419,7 @@ func (x *PushedShare) String() string {
 func (*PushedShare) ProtoMessage() {}
 
 func (x *PushedShare) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_workerpb_worker_proto_msgTypes[13]
+	mi := &file_internal_wire_workerpb_worker_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1378,7 +1432,7 @@ func (x *PushedShare) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PushedShare.ProtoReflect.Descriptor instead.
 func (*PushedShare) Descriptor() ([]byte, []int) {
-	return file_internal_wire_workerpb_worker_proto_rawDescGZIP(), []int{13}
+	return file_internal_wire_workerpb_worker_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *PushedShare) GetName() string {
@@ -1456,7 +1510,7 @@ const file_internal_wire_workerpb_worker_proto_rawDesc = "" +
 	"\n" +
 	"signatures\x18\x04 \x03(\v2\x15.quorate.v1.SignatureR\n" +
 	"signatures\x12\x14\n" +
-	"\x05specs\x18\x05 \x03(\fR\x05specs\"\x99\x04\n" +
+	"\x05specs\x18\x05 \x03(\fR\x05specs\"\xdc\x04\n" +
 	"\rWorkerRequest\x123\n" +
 	"\theartbeat\x18\x01 \x01(\v2\x15.quorate.v1.HeartbeatR\theartbeat\x120\n" +
 	"\x06status\x18\x02 \x01(\v2\x18.quorate.v1.WorkerStatusR\x06status\x121\n" +
@@ -1469,7 +1523,10 @@ const file_internal_wire_workerpb_worker_proto_rawDesc = "" +
 	"\tdirectory\x18\f \x01(\v2\x1c.quorate.v1.DirectoryRequestR\tdirectory\x122\n" +
 	"\avolumes\x18d \x01(\v2\x18.quorate.v1.VolumeStatusR\avolumes\x12<\n" +
 	"\n" +
-	"swarm_view\x18\xd2\x01 \x01(\v2\x1c.quorate.v1.SwarmViewRequestR\tswarmView\"\xa2\x01\n" +
+	"swarm_view\x18\xd2\x01 \x01(\v2\x1c.quorate.v1.SwarmViewRequestR\tswarmView\x12A\n" +
+	"\x0eunserved_ports\x18\xd3\x01 \x01(\v2\x19.quorate.v1.UnservedPortsR\runservedPorts\"?\n" +
+	"\rUnservedPorts\x12.\n" +
+	"\x05ports\x18\x01 \x03(\v2\x18.quorate.v1.UnservedPortR\x05ports\"\xa2\x01\n" +
 	"\fVolumeStatus\x123\n" +
 	"\x05store\x18\x01 \x01(\v2\x1d.quorate.v1.VolumeStoreStatusR\x05store\x12)\n" +
 	"\x10possession_proof\x18\x02 \x01(\fR\x0fpossessionProof\x122\n" +
@@ -1558,80 +1615,84 @@ func file_internal_wire_workerpb_worker_proto_rawDescGZIP() []byte {
 	return file_internal_wire_workerpb_worker_proto_rawDescData
 }
 
-var file_internal_wire_workerpb_worker_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_internal_wire_workerpb_worker_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_internal_wire_workerpb_worker_proto_goTypes = []any{
 	(*Assignment)(nil),               // 0: quorate.v1.Assignment
 	(*AssignedTask)(nil),             // 1: quorate.v1.AssignedTask
 	(*AssignmentUpdate)(nil),         // 2: quorate.v1.AssignmentUpdate
 	(*AssignmentDelta)(nil),          // 3: quorate.v1.AssignmentDelta
 	(*WorkerRequest)(nil),            // 4: quorate.v1.WorkerRequest
-	(*VolumeStatus)(nil),             // 5: quorate.v1.VolumeStatus
-	(*AgentDescription)(nil),         // 6: quorate.v1.AgentDescription
-	(*WorkerResponse)(nil),           // 7: quorate.v1.WorkerResponse
-	(*Heartbeat)(nil),                // 8: quorate.v1.Heartbeat
-	(*HeartbeatReply)(nil),           // 9: quorate.v1.HeartbeatReply
-	(*WorkerStatus)(nil),             // 10: quorate.v1.WorkerStatus
-	(*SecretRequest)(nil),            // 11: quorate.v1.SecretRequest
-	(*SecretReply)(nil),              // 12: quorate.v1.SecretReply
-	(*PushedShare)(nil),              // 13: quorate.v1.PushedShare
-	(*statepb.CopyOrder)(nil),        // 14: quorate.v1.CopyOrder
-	(*statepb.MoveOrder)(nil),        // 15: quorate.v1.MoveOrder
-	(*api.RestartPolicy)(nil),        // 16: quorate.v1.RestartPolicy
-	(*api.MerkleProof)(nil),          // 17: quorate.v1.MerkleProof
-	(*api.CommitCertificate)(nil),    // 18: quorate.v1.CommitCertificate
-	(*api.Signature)(nil),            // 19: quorate.v1.Signature
-	(*api.RelayMessage)(nil),         // 20: quorate.v1.RelayMessage
-	(*DirectoryRequest)(nil),         // 21: quorate.v1.DirectoryRequest
-	(*SwarmViewRequest)(nil),         // 22: quorate.v1.SwarmViewRequest
-	(*api.VolumeStoreStatus)(nil),    // 23: quorate.v1.VolumeStoreStatus
-	(*statepb.VolumeUpdate)(nil),     // 24: quorate.v1.VolumeUpdate
-	(api.Runtime)(0),                 // 25: quorate.v1.Runtime
-	(*api.WorkerTunnel)(nil),         // 26: quorate.v1.WorkerTunnel
-	(*DirectoryUpdate)(nil),          // 27: quorate.v1.DirectoryUpdate
-	(*SwarmViewResponse)(nil),        // 28: quorate.v1.SwarmViewResponse
-	(*api.WorkerProblem)(nil),        // 29: quorate.v1.WorkerProblem
-	(api.TunnelKind)(0),              // 30: quorate.v1.TunnelKind
-	(*statepb.TaskStatusUpdate)(nil), // 31: quorate.v1.TaskStatusUpdate
-	(*api.SecretPayload)(nil),        // 32: quorate.v1.SecretPayload
+	(*UnservedPorts)(nil),            // 5: quorate.v1.UnservedPorts
+	(*VolumeStatus)(nil),             // 6: quorate.v1.VolumeStatus
+	(*AgentDescription)(nil),         // 7: quorate.v1.AgentDescription
+	(*WorkerResponse)(nil),           // 8: quorate.v1.WorkerResponse
+	(*Heartbeat)(nil),                // 9: quorate.v1.Heartbeat
+	(*HeartbeatReply)(nil),           // 10: quorate.v1.HeartbeatReply
+	(*WorkerStatus)(nil),             // 11: quorate.v1.WorkerStatus
+	(*SecretRequest)(nil),            // 12: quorate.v1.SecretRequest
+	(*SecretReply)(nil),              // 13: quorate.v1.SecretReply
+	(*PushedShare)(nil),              // 14: quorate.v1.PushedShare
+	(*statepb.CopyOrder)(nil),        // 15: quorate.v1.CopyOrder
+	(*statepb.MoveOrder)(nil),        // 16: quorate.v1.MoveOrder
+	(*api.RestartPolicy)(nil),        // 17: quorate.v1.RestartPolicy
+	(*api.MerkleProof)(nil),          // 18: quorate.v1.MerkleProof
+	(*api.CommitCertificate)(nil),    // 19: quorate.v1.CommitCertificate
+	(*api.Signature)(nil),            // 20: quorate.v1.Signature
+	(*api.RelayMessage)(nil),         // 21: quorate.v1.RelayMessage
+	(*DirectoryRequest)(nil),         // 22: quorate.v1.DirectoryRequest
+	(*SwarmViewRequest)(nil),         // 23: quorate.v1.SwarmViewRequest
+	(*api.UnservedPort)(nil),         // 24: quorate.v1.UnservedPort
+	(*api.VolumeStoreStatus)(nil),    // 25: quorate.v1.VolumeStoreStatus
+	(*statepb.VolumeUpdate)(nil),     // 26: quorate.v1.VolumeUpdate
+	(api.Runtime)(0),                 // 27: quorate.v1.Runtime
+	(*api.WorkerTunnel)(nil),         // 28: quorate.v1.WorkerTunnel
+	(*DirectoryUpdate)(nil),          // 29: quorate.v1.DirectoryUpdate
+	(*SwarmViewResponse)(nil),        // 30: quorate.v1.SwarmViewResponse
+	(*api.WorkerProblem)(nil),        // 31: quorate.v1.WorkerProblem
+	(api.TunnelKind)(0),              // 32: quorate.v1.TunnelKind
+	(*statepb.TaskStatusUpdate)(nil), // 33: quorate.v1.TaskStatusUpdate
+	(*api.SecretPayload)(nil),        // 34: quorate.v1.SecretPayload
 }
 var file_internal_wire_workerpb_worker_proto_depIdxs = []int32{
 	1,  // 0: quorate.v1.Assignment.tasks:type_name -> quorate.v1.AssignedTask
-	14, // 1: quorate.v1.Assignment.copy_orders:type_name -> quorate.v1.CopyOrder
-	15, // 2: quorate.v1.Assignment.moves:type_name -> quorate.v1.MoveOrder
-	16, // 3: quorate.v1.AssignedTask.offline_restart:type_name -> quorate.v1.RestartPolicy
-	17, // 4: quorate.v1.AssignmentUpdate.path:type_name -> quorate.v1.MerkleProof
-	18, // 5: quorate.v1.AssignmentUpdate.certificate:type_name -> quorate.v1.CommitCertificate
-	19, // 6: quorate.v1.AssignmentDelta.signatures:type_name -> quorate.v1.Signature
-	8,  // 7: quorate.v1.WorkerRequest.heartbeat:type_name -> quorate.v1.Heartbeat
-	10, // 8: quorate.v1.WorkerRequest.status:type_name -> quorate.v1.WorkerStatus
-	11, // 9: quorate.v1.WorkerRequest.secret:type_name -> quorate.v1.SecretRequest
-	20, // 10: quorate.v1.WorkerRequest.relay:type_name -> quorate.v1.RelayMessage
-	6,  // 11: quorate.v1.WorkerRequest.agent:type_name -> quorate.v1.AgentDescription
-	21, // 12: quorate.v1.WorkerRequest.directory:type_name -> quorate.v1.DirectoryRequest
-	5,  // 13: quorate.v1.WorkerRequest.volumes:type_name -> quorate.v1.VolumeStatus
-	22, // 14: quorate.v1.WorkerRequest.swarm_view:type_name -> quorate.v1.SwarmViewRequest
-	23, // 15: quorate.v1.VolumeStatus.store:type_name -> quorate.v1.VolumeStoreStatus
-	24, // 16: quorate.v1.VolumeStatus.updates:type_name -> quorate.v1.VolumeUpdate
-	25, // 17: quorate.v1.AgentDescription.runtime:type_name -> quorate.v1.Runtime
-	26, // 18: quorate.v1.AgentDescription.tunnel:type_name -> quorate.v1.WorkerTunnel
-	9,  // 19: quorate.v1.WorkerResponse.heartbeat:type_name -> quorate.v1.HeartbeatReply
-	2,  // 20: quorate.v1.WorkerResponse.assignment_update:type_name -> quorate.v1.AssignmentUpdate
-	12, // 21: quorate.v1.WorkerResponse.secret:type_name -> quorate.v1.SecretReply
-	20, // 22: quorate.v1.WorkerResponse.relay:type_name -> quorate.v1.RelayMessage
-	13, // 23: quorate.v1.WorkerResponse.shares:type_name -> quorate.v1.PushedShare
-	3,  // 24: quorate.v1.WorkerResponse.assignment_delta:type_name -> quorate.v1.AssignmentDelta
-	27, // 25: quorate.v1.WorkerResponse.directory:type_name -> quorate.v1.DirectoryUpdate
-	28, // 26: quorate.v1.WorkerResponse.swarm_view:type_name -> quorate.v1.SwarmViewResponse
-	29, // 27: quorate.v1.Heartbeat.problem:type_name -> quorate.v1.WorkerProblem
-	30, // 28: quorate.v1.Heartbeat.applied_tunnel:type_name -> quorate.v1.TunnelKind
-	31, // 29: quorate.v1.WorkerStatus.status_updates:type_name -> quorate.v1.TaskStatusUpdate
-	32, // 30: quorate.v1.SecretReply.payload:type_name -> quorate.v1.SecretPayload
-	32, // 31: quorate.v1.PushedShare.payload:type_name -> quorate.v1.SecretPayload
-	32, // [32:32] is the sub-list for method output_type
-	32, // [32:32] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	15, // 1: quorate.v1.Assignment.copy_orders:type_name -> quorate.v1.CopyOrder
+	16, // 2: quorate.v1.Assignment.moves:type_name -> quorate.v1.MoveOrder
+	17, // 3: quorate.v1.AssignedTask.offline_restart:type_name -> quorate.v1.RestartPolicy
+	18, // 4: quorate.v1.AssignmentUpdate.path:type_name -> quorate.v1.MerkleProof
+	19, // 5: quorate.v1.AssignmentUpdate.certificate:type_name -> quorate.v1.CommitCertificate
+	20, // 6: quorate.v1.AssignmentDelta.signatures:type_name -> quorate.v1.Signature
+	9,  // 7: quorate.v1.WorkerRequest.heartbeat:type_name -> quorate.v1.Heartbeat
+	11, // 8: quorate.v1.WorkerRequest.status:type_name -> quorate.v1.WorkerStatus
+	12, // 9: quorate.v1.WorkerRequest.secret:type_name -> quorate.v1.SecretRequest
+	21, // 10: quorate.v1.WorkerRequest.relay:type_name -> quorate.v1.RelayMessage
+	7,  // 11: quorate.v1.WorkerRequest.agent:type_name -> quorate.v1.AgentDescription
+	22, // 12: quorate.v1.WorkerRequest.directory:type_name -> quorate.v1.DirectoryRequest
+	6,  // 13: quorate.v1.WorkerRequest.volumes:type_name -> quorate.v1.VolumeStatus
+	23, // 14: quorate.v1.WorkerRequest.swarm_view:type_name -> quorate.v1.SwarmViewRequest
+	5,  // 15: quorate.v1.WorkerRequest.unserved_ports:type_name -> quorate.v1.UnservedPorts
+	24, // 16: quorate.v1.UnservedPorts.ports:type_name -> quorate.v1.UnservedPort
+	25, // 17: quorate.v1.VolumeStatus.store:type_name -> quorate.v1.VolumeStoreStatus
+	26, // 18: quorate.v1.VolumeStatus.updates:type_name -> quorate.v1.VolumeUpdate
+	27, // 19: quorate.v1.AgentDescription.runtime:type_name -> quorate.v1.Runtime
+	28, // 20: quorate.v1.AgentDescription.tunnel:type_name -> quorate.v1.WorkerTunnel
+	10, // 21: quorate.v1.WorkerResponse.heartbeat:type_name -> quorate.v1.HeartbeatReply
+	2,  // 22: quorate.v1.WorkerResponse.assignment_update:type_name -> quorate.v1.AssignmentUpdate
+	13, // 23: quorate.v1.WorkerResponse.secret:type_name -> quorate.v1.SecretReply
+	21, // 24: quorate.v1.WorkerResponse.relay:type_name -> quorate.v1.RelayMessage
+	14, // 25: quorate.v1.WorkerResponse.shares:type_name -> quorate.v1.PushedShare
+	3,  // 26: quorate.v1.WorkerResponse.assignment_delta:type_name -> quorate.v1.AssignmentDelta
+	29, // 27: quorate.v1.WorkerResponse.directory:type_name -> quorate.v1.DirectoryUpdate
+	30, // 28: quorate.v1.WorkerResponse.swarm_view:type_name -> quorate.v1.SwarmViewResponse
+	31, // 29: quorate.v1.Heartbeat.problem:type_name -> quorate.v1.WorkerProblem
+	32, // 30: quorate.v1.Heartbeat.applied_tunnel:type_name -> quorate.v1.TunnelKind
+	33, // 31: quorate.v1.WorkerStatus.status_updates:type_name -> quorate.v1.TaskStatusUpdate
+	34, // 32: quorate.v1.SecretReply.payload:type_name -> quorate.v1.SecretPayload
+	34, // 33: quorate.v1.PushedShare.payload:type_name -> quorate.v1.SecretPayload
+	34, // [34:34] is the sub-list for method output_type
+	34, // [34:34] is the sub-list for method input_type
+	34, // [34:34] is the sub-list for extension type_name
+	34, // [34:34] is the sub-list for extension extendee
+	0,  // [0:34] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_workerpb_worker_proto_init() }
@@ -1641,14 +1702,14 @@ func file_internal_wire_workerpb_worker_proto_init() {
 	}
 	file_internal_wire_workerpb_directory_proto_init()
 	file_internal_wire_workerpb_swarm_view_proto_init()
-	file_internal_wire_workerpb_worker_proto_msgTypes[6].OneofWrappers = []any{}
+	file_internal_wire_workerpb_worker_proto_msgTypes[7].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_workerpb_worker_proto_rawDesc), len(file_internal_wire_workerpb_worker_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   14,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/quorate/quorate/api"
@@ -79,8 +80,9 @@ func (s *stabilityCheck) confirmPeriod(ctx context.Context, unconfirmed observat
 	}
 	reads.confirmationSemaphore <- struct{}{}
 	defer func() { <-reads.confirmationSemaphore }()
+	var unservedPorts []*api.UnservedPort
 	if cluster.FeatureLevel >= client.TaskConfirmationFeatureLevel {
-		if err := s.conn.Client.ConfirmTasks(ctx, s.serviceName); err != nil {
+		if unservedPorts, err = s.conn.Client.ConfirmService(ctx, s.serviceName); err != nil {
 			return observation{}, err
 		}
 	}
@@ -101,6 +103,11 @@ func (s *stabilityCheck) confirmPeriod(ctx context.Context, unconfirmed observat
 	if err == nil && !fresh.done {
 		s.baseline = nil
 	}
+	warnings := describeUnservedPorts(s.serviceName, unservedPorts)
+	if fresh.warning != "" {
+		warnings = slices.Insert(warnings, 0, fresh.warning)
+	}
+	fresh.warning = strings.Join(warnings, "; ")
 	return fresh, err
 }
 

@@ -12,6 +12,7 @@ import (
 	"github.com/samber/lo"
 	"github.com/stretchr/testify/require"
 
+	"github.com/quorate/quorate/api"
 	"github.com/quorate/quorate/internal/verify/dockertest"
 	"github.com/quorate/quorate/internal/wire/workerpb"
 	"github.com/quorate/quorate/internal/worker/network/discovery"
@@ -82,13 +83,19 @@ func TestClosedListenerOfTheEngineHoldsNoPort(t *testing.T) {
 			require.NoError(t, router.update(t.Context(), true))
 			require.False(t, router.path.uplink.served[port], "while the socket is open")
 			require.ErrorContains(t, router.path.uplink.conflict, "listens on a published port")
+			unserved, changed := router.ListUnservedPorts()
+			require.Equal(t, []*api.UnservedPort{{Number: 8080}}, unserved)
+			require.Len(t, changed, 1)
 
 			require.NoError(t, socket.Close())
 			router.RemoveTask(1)
 			router.path.uplink.checkedAt = time.Time{}
 			require.NoError(t, router.update(t.Context(), true))
 			require.Equal(t, isReleased, router.path.uplink.served[port])
-			if !isReleased {
+			if unserved, _ = router.ListUnservedPorts(); isReleased {
+				require.Empty(t, unserved)
+			} else {
+				require.Equal(t, []*api.UnservedPort{{Number: 8080, IsHeld: true}}, unserved)
 				require.ErrorContains(t, router.path.uplink.conflict, "held for its restart for 30s")
 			}
 		})

@@ -34,7 +34,7 @@ var routerSysctls = map[string]string{
 	"netfilter/nf_conntrack_tcp_be_liberal": "1",
 }
 
-// dataPath writes and repairs all that outlives the agent. Only problems and applied.kind are safe for concurrent use.
+// dataPath writes and repairs all that outlives the agent. Only problems, applied.kind and uplink.unserved are safe for concurrent use.
 type dataPath struct {
 	site     *site
 	planner  *planner

@@ -20,6 +20,7 @@ import (
 	"github.com/vishvananda/netlink"
 	"golang.org/x/sys/unix"
 
+	"github.com/quorate/quorate/internal/async/wait"
 	"github.com/quorate/quorate/internal/worker/network/namespace"
 	"github.com/quorate/quorate/internal/worker/network/nftables"
 	"github.com/quorate/quorate/internal/worker/network/resolver"
@@ -42,6 +43,7 @@ type uplink struct {
 	procDirectory string
 	// requested holds the ports that tasks publish, and served those that are translated on some address.
 	requested, served map[Port]bool
+	unserved          unservedPorts
 
 	// testSocket has sent the last test packet. missedTestCount counts those since the last that has returned.
 	testSocket      polledSocket
@@ -60,7 +62,7 @@ type (
 
 func newUplink(s *site, flows *flowCleaner) *uplink {
 	u := &uplink{site: s, flows: flows, table: nftables.NewTable(s.getHostName(), true), listeners: loadListeners(s.getPath(listenersFileName))}
-	u.procDirectory = procfs.DefaultMountPoint
+	u.procDirectory, u.unserved.changed = procfs.DefaultMountPoint, wait.NewSignal()
 	u.elements = newEntries(u.table.SetElement)
 	u.table.SetNamespace(s.host)
 	return u
@@ -202,7 +204,7 @@ func (u *uplink) planPorts(plan *planner, hostPorts map[Port]*localTask) (confli
 	u.listeners.trackEngineListeners(now, u.site.hostTasks.isEnginePort)
 	u.listeners.saveFile(u.site.getPath(listenersFileName))
 	elements, served := elementMap{}, maps.Clone(u.requested)
-	var occupied, held []string
+	var occupied, held []Port
 	for listener, state := range u.listeners {
 		if !u.requested[listener.port] {
 			continue
@@ -221,14 +223,14 @@ func (u *uplink) planPorts(plan *planner, hostPorts map[Port]*localTask) (confli
 		switch {
 		case listener.address.IsLoopback():
 		case state.seenAt.Before(now):
-			held = append(held, listener.port.String())
+			held = append(held, listener.port)
 		default:
-			occupied = append(occupied, listener.port.String())
+			occupied = append(occupied, listener.port)
 		}
 	}
 	for _, reserved := range []Port{{true, VXLANPort}, {true, resolver.ProbePort}, {true, uint16(u.site.getWireGuardPort())}} {
 		if served[reserved] {
-			occupied = append(occupied, reserved.String())
+			occupied = append(occupied, reserved)
 			delete(served, reserved)
 		}
 	}
@@ -237,18 +239,17 @@ func (u *uplink) planPorts(plan *planner, hostPorts map[Port]*localTask) (confli
 	}
 	u.served = served
 	u.elements.replace(portsOwner{}, elements)
+	u.unserved.set(occupied, held)
 	if len(occupied) > 0 {
-		slices.Sort(occupied)
 		return fmt.Errorf(
 			"a process of this machine listens on a published port, which is not served here: %s",
-			joinValues(slices.Compact(occupied)),
+			formatPorts(occupied),
 		)
 	}
 	if len(held) > 0 {
-		slices.Sort(held)
 		return fmt.Errorf(
 			"a process of this machine has closed a published port, which is held for its restart for %v, and not served here: %s",
-			listenerHoldTime, joinValues(slices.Compact(held)),
+			listenerHoldTime, formatPorts(held),
 		)
 	}
 	return conflict
