@@ -51,7 +51,7 @@ func (u *UpdateNetwork) FormatChanges() (changes []string) {
 	return changes
 }
 
-// IsChangingTo reports whether the worker of t, which may be nil, has acknowledged another tunnel than setting.
+// IsChangingTo reports whether the worker of t, which may be nil, may send on another tunnel than setting.
 func (t *WorkerTunnel) IsChangingTo(setting TunnelKind) bool {
-	return t.GetAppliedKind() != TunnelKind_TUNNEL_KIND_UNSPECIFIED && t.GetAppliedKind() != setting
+	return t.GetIsSwitching() || t.GetAppliedKind() != TunnelKind_TUNNEL_KIND_UNSPECIFIED && t.GetAppliedKind() != setting
 }

@@ -141,8 +141,10 @@ type NetworkSettings struct {
 	Tunnel                  TunnelKind    `protobuf:"varint,4,opt,name=tunnel,proto3,enum=quorate.v1.TunnelKind" json:"tunnel,omitempty"`
 	// A worker has routes only to the workers with which its tasks can exchange traffic, instead of to all. From feature level 5.
 	HasRoutesOnDemand bool `protobuf:"varint,5,opt,name=has_routes_on_demand,json=hasRoutesOnDemand,proto3" json:"has_routes_on_demand,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// A worker sends on a new tunnel only once its route shows WorkerTunnel.is_switching. A change of the tunnel sets it from feature level 6.
+	AnnouncesTunnelSwitches bool `protobuf:"varint,6,opt,name=announces_tunnel_switches,json=announcesTunnelSwitches,proto3" json:"announces_tunnel_switches,omitempty"`
+	unknownFields           protoimpl.UnknownFields
+	sizeCache               protoimpl.SizeCache
 }
 
 func (x *NetworkSettings) Reset() {
@@ -206,6 +208,13 @@ func (x *NetworkSettings) GetTunnel() TunnelKind {
 func (x *NetworkSettings) GetHasRoutesOnDemand() bool {
 	if x != nil {
 		return x.HasRoutesOnDemand
+	}
+	return false
+}
+
+func (x *NetworkSettings) GetAnnouncesTunnelSwitches() bool {
+	if x != nil {
+		return x.AnnouncesTunnelSwitches
 	}
 	return false
 }
@@ -450,7 +459,9 @@ type WorkerTunnel struct {
 	// The worker's router names the task that it expects in each new flow, so other workers require that. From feature level 5.
 	SendsTaskNumbers bool `protobuf:"varint,3,opt,name=sends_task_numbers,json=sendsTaskNumbers,proto3" json:"sends_task_numbers,omitempty"`
 	// The last NetworkSettings.tunnel that the worker has acknowledged. From feature level 5.
-	AppliedKind   TunnelKind `protobuf:"varint,4,opt,name=applied_kind,json=appliedKind,proto3,enum=quorate.v1.TunnelKind" json:"applied_kind,omitempty"`
+	AppliedKind TunnelKind `protobuf:"varint,4,opt,name=applied_kind,json=appliedKind,proto3,enum=quorate.v1.TunnelKind" json:"applied_kind,omitempty"`
+	// The worker accepts both tunnels, and may send on either, until its next acknowledgement. From feature level 6.
+	IsSwitching   bool `protobuf:"varint,5,opt,name=is_switching,json=isSwitching,proto3" json:"is_switching,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -511,6 +522,13 @@ func (x *WorkerTunnel) GetAppliedKind() TunnelKind {
 		return x.AppliedKind
 	}
 	return TunnelKind_TUNNEL_KIND_UNSPECIFIED
+}
+
+func (x *WorkerTunnel) GetIsSwitching() bool {
+	if x != nil {
+		return x.IsSwitching
+	}
+	return false
 }
 
 // WorkerProblem is a fault of a worker's machine that its agent cannot repair.
@@ -599,13 +617,14 @@ var File_api_network_proto protoreflect.FileDescriptor
 const file_api_network_proto_rawDesc = "" +
 	"\n" +
 	"\x11api/network.proto\x12\n" +
-	"quorate.v1\"\xbe\x02\n" +
+	"quorate.v1\"\xfa\x02\n" +
 	"\x0fNetworkSettings\x12=\n" +
 	"\raddress_range\x18\x01 \x01(\v2\x18.quorate.v1.AddressRangeR\faddressRange\x12;\n" +
 	"\x1ahas_previous_address_range\x18\x02 \x01(\bR\x17hasPreviousAddressRange\x12N\n" +
 	"\x16previous_address_range\x18\x03 \x01(\v2\x18.quorate.v1.AddressRangeR\x14previousAddressRange\x12.\n" +
 	"\x06tunnel\x18\x04 \x01(\x0e2\x16.quorate.v1.TunnelKindR\x06tunnel\x12/\n" +
-	"\x14has_routes_on_demand\x18\x05 \x01(\bR\x11hasRoutesOnDemand\"M\n" +
+	"\x14has_routes_on_demand\x18\x05 \x01(\bR\x11hasRoutesOnDemand\x12:\n" +
+	"\x19announces_tunnel_switches\x18\x06 \x01(\bR\x17announcesTunnelSwitches\"M\n" +
 	"\fAddressRange\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\aR\aaddress\x12#\n" +
 	"\rprefix_length\x18\x02 \x01(\rR\fprefixLength\"\xb5\x01\n" +
@@ -619,13 +638,14 @@ const file_api_network_proto_rawDesc = "" +
 	"\x05hosts\x18\x03 \x03(\tR\x05hosts\"B\n" +
 	"\x0eUnshareNetwork\x12\x18\n" +
 	"\anetwork\x18\x01 \x01(\tR\anetwork\x12\x16\n" +
-	"\x06prefix\x18\x02 \x01(\tR\x06prefix\"\xaa\x01\n" +
+	"\x06prefix\x18\x02 \x01(\tR\x06prefix\"\xcd\x01\n" +
 	"\fWorkerTunnel\x12\x1d\n" +
 	"\n" +
 	"public_key\x18\x01 \x01(\fR\tpublicKey\x12\x12\n" +
 	"\x04port\x18\x02 \x01(\rR\x04port\x12,\n" +
 	"\x12sends_task_numbers\x18\x03 \x01(\bR\x10sendsTaskNumbers\x129\n" +
-	"\fapplied_kind\x18\x04 \x01(\x0e2\x16.quorate.v1.TunnelKindR\vappliedKind\"\xd6\x01\n" +
+	"\fapplied_kind\x18\x04 \x01(\x0e2\x16.quorate.v1.TunnelKindR\vappliedKind\x12!\n" +
+	"\fis_switching\x18\x05 \x01(\bR\visSwitching\"\xd6\x01\n" +
 	"\rWorkerProblem\x12.\n" +
 	"\x05scope\x18\x01 \x01(\x0e2\x18.quorate.v1.ProblemScopeR\x05scope\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12(\n" +

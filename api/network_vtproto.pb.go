@@ -30,6 +30,7 @@ func (m *NetworkSettings) CloneVT() *NetworkSettings {
 	r.PreviousAddressRange = m.PreviousAddressRange.CloneVT()
 	r.Tunnel = m.Tunnel
 	r.HasRoutesOnDemand = m.HasRoutesOnDemand
+	r.AnnouncesTunnelSwitches = m.AnnouncesTunnelSwitches
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -127,6 +128,7 @@ func (m *WorkerTunnel) CloneVT() *WorkerTunnel {
 	r.Port = m.Port
 	r.SendsTaskNumbers = m.SendsTaskNumbers
 	r.AppliedKind = m.AppliedKind
+	r.IsSwitching = m.IsSwitching
 	if rhs := m.PublicKey; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -183,6 +185,9 @@ func (this *NetworkSettings) EqualVT(that *NetworkSettings) bool {
 		return false
 	}
 	if this.HasRoutesOnDemand != that.HasRoutesOnDemand {
+		return false
+	}
+	if this.AnnouncesTunnelSwitches != that.AnnouncesTunnelSwitches {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -313,6 +318,9 @@ func (this *WorkerTunnel) EqualVT(that *WorkerTunnel) bool {
 	if this.AppliedKind != that.AppliedKind {
 		return false
 	}
+	if this.IsSwitching != that.IsSwitching {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -383,6 +391,16 @@ func (m *NetworkSettings) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.AnnouncesTunnelSwitches {
+		i--
+		if m.AnnouncesTunnelSwitches {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
 	}
 	if m.HasRoutesOnDemand {
 		i--
@@ -667,6 +685,16 @@ func (m *WorkerTunnel) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsSwitching {
+		i--
+		if m.IsSwitching {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.AppliedKind != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AppliedKind))
 		i--
@@ -795,6 +823,9 @@ func (m *NetworkSettings) SizeVT() (n int) {
 	if m.HasRoutesOnDemand {
 		n += 2
 	}
+	if m.AnnouncesTunnelSwitches {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -895,6 +926,9 @@ func (m *WorkerTunnel) SizeVT() (n int) {
 	}
 	if m.AppliedKind != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.AppliedKind))
+	}
+	if m.IsSwitching {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1086,6 +1120,26 @@ func (m *NetworkSettings) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasRoutesOnDemand = bool(v != 0)
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AnnouncesTunnelSwitches", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AnnouncesTunnelSwitches = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1697,6 +1751,26 @@ func (m *WorkerTunnel) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsSwitching", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsSwitching = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

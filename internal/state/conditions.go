@@ -28,6 +28,9 @@ func (c currentContextRules) copyCondition(condition *statepb.WorkerCondition) *
 	}
 	if !c.IsBelowLevel6() {
 		copied.UnreadyTaskIds = statepb.LimitUnreadyTasks(condition.UnreadyTaskIds)
+		if copied.Tunnel != nil {
+			copied.Tunnel.IsSwitching = condition.Tunnel.IsSwitching
+		}
 	}
 	if condition.VolumeStore != nil {
 		copied.VolumeStore = spec.NormalizeStoreStatus(condition.VolumeStore)

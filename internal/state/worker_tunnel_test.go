@@ -48,3 +48,30 @@ func TestWorkerCanAcknowledgeOnlyTheCurrentTunnel(t *testing.T) {
 		require.Equal(t, step.expected, route.AppliedKind, "step %d", index)
 	}
 }
+
+func TestWorkerCanStartASwitchOnlyWhileItIsPendingAtLevel6(t *testing.T) {
+	const wireGuard, vxlan = api.TunnelKind_TUNNEL_KIND_WIREGUARD, api.TunnelKind_TUNNEL_KIND_VXLAN
+	for _, level := range []uint32{5, 6} {
+		c := newClusterAtLevel(t, level)
+		c.applyOperations(buildAddContainerWorker("engine"))
+		for _, step := range []struct {
+			name                      string
+			setting, statedKind       api.TunnelKind
+			statesSwitch, isSwitching bool
+		}{
+			{"no change is pending", wireGuard, wireGuard, true, false},
+			{"the switch starts", vxlan, wireGuard, true, true},
+			{"the change is undone", wireGuard, wireGuard, true, true},
+			{"the agent restarts", wireGuard, 0, false, true},
+			{"the acknowledgement is outdated", wireGuard, vxlan, false, true},
+			{"the worker acknowledges", wireGuard, wireGuard, false, false},
+			{"a faulty worker states a switch", wireGuard, vxlan, true, false},
+		} {
+			c.applyOperations(&api.Operation{Kind: &api.Operation_UpdateNetwork{UpdateNetwork: &api.UpdateNetwork{Tunnel: step.setting}}})
+			route := c.reportTunnel(&api.WorkerTunnel{PublicKey: derivePublicKey("tunnel"), Port: 7406, AppliedKind: step.statedKind, IsSwitching: step.statesSwitch})
+			require.Equal(t, wireGuard, route.AppliedKind, "level %d: %s", level, step.name)
+			require.Equal(t, step.isSwitching && level == 6, route.IsSwitching, "level %d: %s", level, step.name)
+		}
+		require.Equal(t, level == 6, c.state.Fleet().GetNetwork().AnnouncesTunnelSwitches)
+	}
+}

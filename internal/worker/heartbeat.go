@@ -10,6 +10,7 @@ import (
 	"github.com/quorate/quorate/internal/wire/statepb"
 	"github.com/quorate/quorate/internal/wire/streampb"
 	"github.com/quorate/quorate/internal/wire/workerpb"
+	"github.com/quorate/quorate/internal/worker/driver"
 )
 
 // sentHeartbeat is a heartbeat that has no reply yet.
@@ -36,6 +37,10 @@ func (a *Agent) createHeartbeat(s *managerStream, read bool, now time.Time) *wor
 	heartbeat := &workerpb.Heartbeat{Number: number, Read: read, ReplyDelayMs: uint32(delay.Milliseconds())}
 	if lacksEngine := a.launcher.traits.LacksEngine; lacksEngine != nil {
 		heartbeat.LacksEngine = lacksEngine.Load()
+	}
+	// The end of a switch follows the acknowledgement, so it is read first.
+	if switcher, isSwitcher := a.config.Driver.(driver.TunnelSwitcher); isSwitcher {
+		heartbeat.IsSwitchingTunnel = switcher.IsSwitchingTunnel()
 	}
 	if getAppliedTunnel := a.launcher.traits.GetAppliedTunnel; getAppliedTunnel != nil {
 		heartbeat.AppliedTunnel = getAppliedTunnel()

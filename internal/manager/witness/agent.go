@@ -125,6 +125,10 @@ func (w *Witness) RecordHeartbeat(key certificate.PublicKey, instanceID uint64, 
 		o.tunnel = o.tunnel.CloneVT()
 		o.tunnel.AppliedKind = kind
 	}
+	if o.tunnel != nil && heartbeat.GetIsSwitchingTunnel() != o.tunnel.IsSwitching {
+		o.tunnel = o.tunnel.CloneVT()
+		o.tunnel.IsSwitching = heartbeat.GetIsSwitchingTunnel()
+	}
 	o.hasLateReply = time.Duration(heartbeat.GetReplyDelayMs())*time.Millisecond >= lateReplyDelay
 	return nil
 }

@@ -16,7 +16,9 @@ func (o *Orchestrator) UpdateNetwork(update *api.UpdateNetwork) error {
 	switch update.Tunnel {
 	case api.TunnelKind_TUNNEL_KIND_UNSPECIFIED:
 	case api.TunnelKind_TUNNEL_KIND_WIREGUARD, api.TunnelKind_TUNNEL_KIND_VXLAN:
-		next.Tunnel = update.Tunnel
+		if update.Tunnel != next.Tunnel {
+			next.Tunnel, next.AnnouncesTunnelSwitches = update.Tunnel, !o.store.IsBelowLevel6()
+		}
 	default:
 		return fmt.Errorf("tunnel kind %d is unknown", int32(update.Tunnel))
 	}

@@ -956,6 +956,8 @@ type Heartbeat struct {
 	Problem     *api.WorkerProblem `protobuf:"bytes,11,opt,name=problem,proto3" json:"problem,omitempty"`
 	// WorkerTunnel.applied_kind. It is unspecified in the first seconds of an agent.
 	AppliedTunnel api.TunnelKind `protobuf:"varint,12,opt,name=applied_tunnel,json=appliedTunnel,proto3,enum=quorate.v1.TunnelKind" json:"applied_tunnel,omitempty"`
+	// WorkerTunnel.is_switching.
+	IsSwitchingTunnel bool `protobuf:"varint,40,opt,name=is_switching_tunnel,json=isSwitchingTunnel,proto3" json:"is_switching_tunnel,omitempty"`
 	// The managers count a task as ready whose offline restart is not, and the agent has yet to report that. It prolongs a status wait.
 	HasUnreadyRun bool `protobuf:"varint,13,opt,name=has_unready_run,json=hasUnreadyRun,proto3" json:"has_unready_run,omitempty"`
 	// Another manager forwards this stream, and can delay its heartbeats. Releases up to 0.5.0 omit it.
@@ -1050,6 +1052,13 @@ func (x *Heartbeat) GetAppliedTunnel() api.TunnelKind {
 		return x.AppliedTunnel
 	}
 	return api.TunnelKind(0)
+}
+
+func (x *Heartbeat) GetIsSwitchingTunnel() bool {
+	if x != nil {
+		return x.IsSwitchingTunnel
+	}
+	return false
 }
 
 func (x *Heartbeat) GetHasUnreadyRun() bool {
@@ -1559,7 +1568,7 @@ const file_internal_wire_workerpb_worker_proto_rawDesc = "" +
 	"\x1daccepts_polls_with_heartbeats\x18\r \x01(\bR\x1aacceptsPollsWithHeartbeats\x12#\n" +
 	"\rexec_offer_id\x18\xbe\x01 \x01(\x06R\vexecOfferId\x12=\n" +
 	"\n" +
-	"swarm_view\x18\xd2\x01 \x01(\v2\x1d.quorate.v1.SwarmViewResponseR\tswarmView\"\xc2\x03\n" +
+	"swarm_view\x18\xd2\x01 \x01(\v2\x1d.quorate.v1.SwarmViewResponseR\tswarmView\"\xf2\x03\n" +
 	"\tHeartbeat\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x12\n" +
 	"\x04read\x18\x02 \x01(\bR\x04read\x12$\n" +
@@ -1569,7 +1578,8 @@ const file_internal_wire_workerpb_worker_proto_rawDesc = "" +
 	"\flacks_engine\x18\n" +
 	" \x01(\bR\vlacksEngine\x123\n" +
 	"\aproblem\x18\v \x01(\v2\x19.quorate.v1.WorkerProblemR\aproblem\x12=\n" +
-	"\x0eapplied_tunnel\x18\f \x01(\x0e2\x16.quorate.v1.TunnelKindR\rappliedTunnel\x12&\n" +
+	"\x0eapplied_tunnel\x18\f \x01(\x0e2\x16.quorate.v1.TunnelKindR\rappliedTunnel\x12.\n" +
+	"\x13is_switching_tunnel\x18( \x01(\bR\x11isSwitchingTunnel\x12&\n" +
 	"\x0fhas_unready_run\x18\r \x01(\bR\rhasUnreadyRun\x12!\n" +
 	"\fis_forwarded\x18\x0e \x01(\bR\visForwarded\x12)\n" +
 	"\x10unready_task_ids\x18\xaa\x01 \x03(\x06R\x0eunreadyTaskIds\"\xc4\x02\n" +

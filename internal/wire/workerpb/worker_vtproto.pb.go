@@ -346,6 +346,7 @@ func (m *Heartbeat) CloneVT() *Heartbeat {
 	r.LacksEngine = m.LacksEngine
 	r.Problem = m.Problem.CloneVT()
 	r.AppliedTunnel = m.AppliedTunnel
+	r.IsSwitchingTunnel = m.IsSwitchingTunnel
 	r.HasUnreadyRun = m.HasUnreadyRun
 	r.IsForwarded = m.IsForwarded
 	if rhs := m.UnreadyTaskIds; rhs != nil {
@@ -992,6 +993,9 @@ func (this *Heartbeat) EqualVT(that *Heartbeat) bool {
 		return false
 	}
 	if this.IsForwarded != that.IsForwarded {
+		return false
+	}
+	if this.IsSwitchingTunnel != that.IsSwitchingTunnel {
 		return false
 	}
 	if len(this.UnreadyTaskIds) != len(that.UnreadyTaskIds) {
@@ -2139,6 +2143,18 @@ func (m *Heartbeat) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xd2
 	}
+	if m.IsSwitchingTunnel {
+		i--
+		if m.IsSwitchingTunnel {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc0
+	}
 	if m.IsForwarded {
 		i--
 		if m.IsForwarded {
@@ -2961,6 +2977,9 @@ func (m *Heartbeat) SizeVT() (n int) {
 	}
 	if m.IsForwarded {
 		n += 2
+	}
+	if m.IsSwitchingTunnel {
+		n += 3
 	}
 	if len(m.UnreadyTaskIds) > 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.UnreadyTaskIds)*8)) + len(m.UnreadyTaskIds)*8
@@ -5763,6 +5782,26 @@ func (m *Heartbeat) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsForwarded = bool(v != 0)
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsSwitchingTunnel", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsSwitchingTunnel = bool(v != 0)
 		case 170:
 			if wireType == 1 {
 				var v uint64

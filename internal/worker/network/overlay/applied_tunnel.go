@@ -13,28 +13,39 @@ import (
 // appliedTunnel is the worker's acknowledgement of the cluster's tunnel. Its peers accept the previous one until the
 // directory shows that acknowledgement.
 type appliedTunnel struct {
-	kind atomic.Int32
+	kind        atomic.Int32
+	isSwitching atomic.Bool
 	// written is the setting that the kernel has had since writtenAt. A deferred acknowledgement advances writtenAt.
 	written   api.TunnelKind
 	writtenAt time.Time
 }
 
-// recordWrite follows each successful write of the router for setting. The acknowledgement would close the previous tunnel, so
+// recordWrite acknowledges setting, which the router has, if that is due. The acknowledgement would close the previous tunnel, so
 // it waits while isPreviousInUse, and then until the worker has switched to the new one.
-func (t *appliedTunnel) recordWrite(setting api.TunnelKind, isPreviousInUse bool, now time.Time) {
+func (t *appliedTunnel) recordWrite(setting api.TunnelKind, isPreviousInUse bool, now time.Time) (isAcknowledged bool) {
 	if setting != t.written {
 		t.written, t.writtenAt = setting, now
 	}
 	if isPreviousInUse && now.Sub(t.writtenAt) > transportSwitchDelay {
 		t.writtenAt = now.Add(-transportSwitchDelay)
 	}
-	if now.Sub(t.writtenAt) >= tunnelAcknowledgementDelay {
+	if isAcknowledged = now.Sub(t.writtenAt) >= tunnelAcknowledgementDelay; isAcknowledged {
 		t.kind.Store(int32(setting))
 	}
+	return isAcknowledged
+}
+
+// update follows each successful write of the router for peers. It sets isSwitching from the start of a change until the acknowledgement.
+func (t *appliedTunnel) update(peers *peerSet, now time.Time) {
+	isAcknowledged := t.recordWrite(peers.settings.GetTunnel(), peers.defersAcknowledgement || peers.awaitsOwnAnnouncement(), now)
+	t.isSwitching.Store(!isAcknowledged && peers.settings.GetAnnouncesTunnelSwitches() && peers.isChangingTunnel())
 }
 
 // GetAppliedTunnel returns the newest setting on which this worker sends to every peer that has learned of it.
 func (r *Router) GetAppliedTunnel() api.TunnelKind { return api.TunnelKind(r.path.applied.kind.Load()) }
+
+// IsSwitchingTunnel reports whether this worker accepts both tunnels, and asks to send on either.
+func (r *Router) IsSwitchingTunnel() bool { return r.path.applied.isSwitching.Load() }
 
 // findPendingTransport returns the transport of the previous setting if this worker or p has not acknowledged the current
 // one, and otherwise noTransport.
@@ -107,6 +118,12 @@ func (p *peer) sendsOnPreviousTunnel(now time.Time) bool {
 
 func (ps *peerSet) isChangingTunnel() bool {
 	return ps.own.GetTunnel().IsChangingTo(ps.settings.GetTunnel())
+}
+
+// awaitsOwnAnnouncement reports whether this worker's route has yet to show that it may send on the new tunnel. If the change were
+// undone now, the route would equal the setting, and its peers would close that tunnel.
+func (ps *peerSet) awaitsOwnAnnouncement() bool {
+	return ps.settings.GetAnnouncesTunnelSwitches() && ps.isChangingTunnel() && !ps.own.Tunnel.IsSwitching
 }
 
 func (ps *peerSet) hasSenderOnPreviousTunnel(now time.Time) bool {

@@ -2,7 +2,7 @@ package overlay
 
 import (
 	"encoding/json"
-	"errors"
+	"fmt"
 	"net/netip"
 	"testing"
 	"time"
@@ -10,7 +10,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/quorate/quorate/api"
-	"github.com/quorate/quorate/internal/verify/knownissue"
 	"github.com/quorate/quorate/internal/wire/workerpb"
 	"github.com/quorate/quorate/internal/worker/network/peering"
 	"github.com/quorate/quorate/internal/worker/network/resolver"
@@ -182,13 +181,70 @@ func TestWorkerSendsOnThePreviousTunnelWhileItDefersItsAcknowledgement(t *testin
 	require.EqualValues(t, next, w.applied.kind.Load())
 }
 
-func TestUndoneChangeKeepsAWorkerThatStoppedBeforeItsAcknowledgement(t *testing.T) {
-	w := newChangingWorker()
-	w.runAgent(api.TunnelKind_TUNNEL_KIND_VXLAN, tunnelAcknowledgementDelay-checkInterval)
-	require.EqualValues(t, api.TunnelKind_TUNNEL_KIND_WIREGUARD, w.applied.kind.Load())
-	var violation error
-	if !w.isAcceptedAfterUndo() {
-		violation = errors.New("the peer does not accept the tunnel on which the worker with the stopped agent sends")
+// announcingWorker is a changingWorker at feature level 6, whose statements reach its route after commitDelay.
+type announcingWorker struct {
+	*changingWorker
+	commitDelay time.Duration
+	statements  []*api.WorkerTunnel
+}
+
+func newAnnouncingWorker(previous api.TunnelKind, commitDelay time.Duration) *announcingWorker {
+	w := &announcingWorker{changingWorker: newChangingWorker(), commitDelay: commitDelay}
+	w.peers.own = w.peers.own.CloneVT()
+	w.peers.own.Tunnel.AppliedKind, w.peer.route.Tunnel.AppliedKind = previous, previous
+	w.runAgent(previous, 2*transportOverlap)
+	return w
+}
+
+func (w *announcingWorker) runAgent(setting api.TunnelKind, duration time.Duration) {
+	w.peers.settings = &api.NetworkSettings{Tunnel: setting, AnnouncesTunnelSwitches: true}
+	for deadline := w.now.Add(duration); w.now.Before(deadline); w.now = w.now.Add(checkInterval) {
+		w.peers.refreshTransport(w.peer, w.now)
+		w.applied.update(w.peers, w.now)
+		w.statements = append(w.statements, &api.WorkerTunnel{AppliedKind: api.TunnelKind(w.applied.kind.Load()), IsSwitching: w.applied.isSwitching.Load()})
+		if index := len(w.statements) - 1 - int(w.commitDelay/checkInterval); index >= 0 {
+			own, stated := w.peers.own.Tunnel, w.statements[index]
+			if stated.AppliedKind == setting && !stated.IsSwitching {
+				own.AppliedKind, own.IsSwitching = setting, false
+			} else if stated.IsSwitching && own.AppliedKind != setting {
+				own.IsSwitching = true
+			}
+		}
 	}
-	knownissue.ExpectFailure(t, "NET-117", violation)
+}
+
+func TestUndoneChangeKeepsAWorkerThatStoppedBeforeItsAcknowledgement(t *testing.T) {
+	const wireGuard, vxlan = api.TunnelKind_TUNNEL_KIND_WIREGUARD, api.TunnelKind_TUNNEL_KIND_VXLAN
+	for previous, next := range map[api.TunnelKind]api.TunnelKind{wireGuard: vxlan, vxlan: wireGuard} {
+		for _, commitDelay := range []time.Duration{0, 2 * time.Second, 8 * time.Second} {
+			for _, restartsAgent := range []bool{false, true} {
+				for runTime := checkInterval; runTime < 30*time.Second; runTime += checkInterval {
+					step := fmt.Sprintf("change to %v, commit delay %v, restart %t, stop after %v", next, commitDelay, restartsAgent, runTime)
+					w, receiver := newAnnouncingWorker(previous, commitDelay), newAnnouncingWorker(previous, commitDelay)
+					if restartsAgent {
+						w.peer.transportState, w.applied = transportState{}, appliedTunnel{}
+					}
+					w.runAgent(next, runTime)
+					receiver.peer.route.Tunnel = w.peers.own.Tunnel
+					for _, setting := range []api.TunnelKind{next, previous} {
+						receiver.runAgent(setting, time.Minute)
+						require.True(t, receiver.peer.uses(w.peer.sendTransport), "%s: the peer must accept its packets under %v", step, setting)
+					}
+
+					w.runAgent(previous, time.Minute)
+					receiver.runAgent(previous, time.Minute)
+					require.False(t, w.peers.isChangingTunnel(), "%s: the returned agent must acknowledge", step)
+					require.False(t, receiver.peer.isChanging(), "%s: the peer must close the other tunnel", step)
+				}
+			}
+		}
+	}
+}
+
+func TestAnnouncedChangeCompletes(t *testing.T) {
+	w := newAnnouncingWorker(api.TunnelKind_TUNNEL_KIND_VXLAN, 2*time.Second)
+	w.runAgent(api.TunnelKind_TUNNEL_KIND_WIREGUARD, transportSwitchDelay+checkInterval)
+	require.Equal(t, wireGuardTransport, w.peer.sendTransport)
+	w.runAgent(api.TunnelKind_TUNNEL_KIND_WIREGUARD, transportSwitchDelay)
+	require.EqualValues(t, api.TunnelKind_TUNNEL_KIND_WIREGUARD, w.applied.kind.Load())
 }

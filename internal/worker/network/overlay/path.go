@@ -34,7 +34,7 @@ var routerSysctls = map[string]string{
 	"netfilter/nf_conntrack_tcp_be_liberal": "1",
 }
 
-// dataPath writes and repairs all that outlives the agent. Only problems, applied.kind and uplink.unserved are safe for concurrent use.
+// dataPath writes and repairs all that outlives the agent. Only problems, the atomic fields of applied and uplink.unserved are safe for concurrent use.
 type dataPath struct {
 	site     *site
 	planner  *planner
@@ -113,7 +113,7 @@ func (d *dataPath) update(ctx context.Context, changes inputs, isCheck bool) err
 	}
 	d.respondToSenders(time.Now())
 	d.peers.defersAcknowledgement = d.peers.hasSenderOnPreviousTunnel(time.Now())
-	d.applied.recordWrite(d.peers.settings.GetTunnel(), d.peers.defersAcknowledgement, time.Now())
+	d.applied.update(d.peers, time.Now())
 	d.flows.removeAddresses(d.planner.balancers.staleAddresses)
 	clear(d.planner.balancers.staleAddresses)
 	return nil

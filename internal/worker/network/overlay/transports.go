@@ -56,7 +56,11 @@ func (ps *peerSet) refreshTransport(p *peer, now time.Time) {
 		}
 	}
 	// If the change is undone, peers accept only the tunnel that this worker has acknowledged, and its agent may have stopped by then.
-	keepsPrevious := ps.defersAcknowledgement && ps.isChangingTunnel() && p.sendTransport == pending
+	if ps.awaitsOwnAnnouncement() && !p.uses(p.sendTransport) {
+		// The peer is new, or the agent has restarted.
+		p.sendTransport = pending
+	}
+	keepsPrevious := (ps.defersAcknowledgement && ps.isChangingTunnel() || ps.awaitsOwnAnnouncement()) && p.sendTransport == pending
 	if p.isAwaited {
 		p.sendTransport = awaited
 	} else if now.Sub(p.changedAt) >= transportSwitchDelay && !keepsPrevious || !p.uses(p.sendTransport) {
