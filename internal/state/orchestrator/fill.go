@@ -29,9 +29,12 @@ func (c *replicaController) fillSlots(s *store.Service) {
 		c.store.Queues.Enqueue(s)
 		return
 	}
-	blocked := false
+	claimed := c.getClaimedRevision(s)
+	blocked := claimed != nil && c.fillSlotsOfRevision(s, claimed)
 	for r := range s.Config.ListSlotRevisions() {
-		blocked = c.fillSlotsOfRevision(s, r) || blocked
+		if r != claimed {
+			blocked = c.fillSlotsOfRevision(s, r) || blocked
+		}
 	}
 	wasBlocked := s.Blocked
 	if c.store.SetBlocked(s, blocked); blocked {
@@ -48,6 +51,13 @@ func (c *replicaController) fillSlots(s *store.Service) {
 // fillSlotsOfRevision places tasks of r, the direct effects of commands first. It reports whether one fits on no worker.
 func (c *replicaController) fillSlotsOfRevision(s *store.Service, r *store.ParsedRevision) (blocked bool) {
 	var targets *scheduler.Selector
+	hasTarget := func() bool {
+		if targets == nil {
+			targets = c.scheduler.NewTargetSelector(s, r)
+		}
+		_, found := targets.Peek()
+		return found
+	}
 	for c.work.hasBudget() {
 		number, vacant := c.findVacantSlot(s, r)
 		isMissing := s.GetMissingCount() > 0 && s.GetNewSlotRevision(c.store) == r
@@ -60,13 +70,13 @@ func (c *replicaController) fillSlotsOfRevision(s *store.Service, r *store.Parse
 		if isMissing && vacant != nil && !store.IsDirect(vacant.Cause) && store.IsDirect(s.Resizes[0].Cause) {
 			vacant = nil
 		}
-		if isMissing && vacant != nil && c.rollouts.rules.yieldsToMissingReplicas(s, *vacant) {
-			if targets == nil {
-				targets = c.scheduler.NewTargetSelector(s, r)
+		if vacant != nil && c.yieldsToClaim(s, r, vacant) && hasTarget() {
+			if otherNumber, other := c.findSlotWithoutHold(s, r); other != nil || isMissing {
+				number, vacant = otherNumber, other
 			}
-			if _, found := targets.Peek(); found {
-				vacant = nil
-			}
+		}
+		if isMissing && vacant != nil && c.rollouts.rules.yieldsToMissingReplicas(s, *vacant) && hasTarget() {
+			vacant = nil
 		}
 		if vacant == nil && c.addRestrictedSlot(s, r) {
 			targets = nil

@@ -107,3 +107,35 @@ func (o *Orchestrator) isFutile(s *store.Service, claim *statepb.PreemptionClaim
 	return s.PreemptionClockMs != 0 && w.Free.CPUMillis >= demand.GetCpuMillis() && w.Free.MemoryMiB >= demand.GetMemoryMib() &&
 		(demand.GetGpus() == 0 || w.CountFreeGPUs(s.ID, 0) >= int(demand.GetGpus()))
 }
+
+// getClaimedRevision returns the revision of the replica whose claim has given s this turn. It is nil in any other turn, and below
+// feature level 6, where a claim has no revision.
+func (c *replicaController) getClaimedRevision(s *store.Service) *store.ParsedRevision {
+	if number := c.work.claim.GetRevision(); number != 0 {
+		return s.Config.ResolveRevision(number)
+	}
+	return nil
+}
+
+// yieldsToClaim reports whether the claim of this turn is for another replica of r than the vacant slot. A claim without a slot
+// is for a replica whose task is not held.
+func (c *replicaController) yieldsToClaim(s *store.Service, r *store.ParsedRevision, vacant *store.Slot) bool {
+	return c.getClaimedRevision(s) == r && c.work.claim.GetSlot() == 0 && c.tasks.holdsSuccessor(s, vacant.PredecessorID, r)
+}
+
+// findSlotWithoutHold returns a vacant slot with revision r whose next task is not held, or a nil slot. It reads at least the
+// slots that listPendingReplicas has sampled.
+func (c *replicaController) findSlotWithoutHold(s *store.Service, r *store.ParsedRevision) (number uint32, vacant *store.Slot) {
+	remaining := maxSampledSlots + len(c.store.Priorities.Record.GetClaims())
+	for key := range s.UnsteadySlots.Ascend(store.MakePhaseKey(store.PhaseVacant)) {
+		number = store.GetSlotNumber(key)
+		vacant = s.GetSlot(number)
+		if remaining--; remaining < 0 || vacant.Phase != store.PhaseVacant {
+			break
+		}
+		if c.store.Block.Cost += slotReadCost; s.GetSlotRevision(vacant) == r && !c.tasks.holdsSuccessor(s, vacant.PredecessorID, r) {
+			return number, vacant
+		}
+	}
+	return 0, nil
+}
