@@ -81,7 +81,11 @@ func (w *world) runJob() outcome {
 	if job == nil {
 		return outcomeSkipped
 	}
-	return classifyResult(w.submitCommand(&api.Operation{Kind: &api.Operation_RunJob{RunJob: &api.RunJob{Name: job.Spec.Name}}}))
+	return classifyResult(w.submitJobRun(job.Spec.Name))
+}
+
+func (w *world) submitJobRun(name string) *api.Result {
+	return w.submitCommand(&api.Operation{Kind: &api.Operation_RunJob{RunJob: &api.RunJob{Name: name}}})
 }
 
 // inheritWriterPairs lets the service with restoredID write beside those that the one with removedID was deployed with.

@@ -3,12 +3,11 @@ package oracle
 import (
 	"testing"
 
-	"github.com/samber/lo"
-
-	"github.com/quorate/quorate/internal/verify/knownissue"
+	"github.com/stretchr/testify/require"
 )
 
 func TestRunOfAnIdleJobRevealsTheRemedyOfAGlobalTask(t *testing.T) {
-	violation := GenerateHistory(7025163, AtLevel6).Run(NewStatistics())
-	knownissue.ExpectFailure(t, "TASK-245", lo.Validate(violation == nil, "%v", violation))
+	history := GenerateHistory(7025163, AtLevel6)
+	require.Nil(t, history.Run(NewStatistics()))
+	require.Regexp(t, `(?s)'quorate job run' starts.*run_job.*insufficient CPU`, history.FormatTranscript(), "the history no longer waits for an idle job")
 }

@@ -2,6 +2,7 @@ package oracle
 
 import (
 	"fmt"
+	"regexp"
 	"slices"
 
 	"github.com/quorate/quorate/api"
@@ -36,17 +37,38 @@ func (w *world) checkLiveness() {
 			return
 		}
 		w.cancelAdvice = nil
-		// A slot may wait for another, so one working remedy suffices.
-		if slices.ContainsFunc(w.random.Perm(len(messages)), func(index int) bool {
-			w.logStep("? %s", messages[index])
-			return w.followMessage(messages[index], nil, 0)
-		}) {
+		if w.followAnyMessage(messages) {
 			w.statistics.countEvent("messages of waiting slots followed")
-		} else if !w.waitForChange(messages) && !w.cancelWaitingMove() {
+		} else if !w.waitForChange(messages) && !w.cancelWaitingMove() && !w.followJobRun(messages) {
 			reportViolation(StuckSlot, "no remedy works for %s", messages[0])
 		}
 	}
 	reportViolation(StuckSlot, "%d remedies have not started %s", maxRemedies, messages[0])
+}
+
+// followAnyMessage reports whether a remedy of one of messages has worked. A slot may wait for another, so one suffices.
+func (w *world) followAnyMessage(messages []string) bool {
+	return slices.ContainsFunc(w.random.Perm(len(messages)), func(index int) bool {
+		w.logStep("? %s", messages[index])
+		return w.followMessage(messages[index], nil, 0)
+	})
+}
+
+// idleJobPattern matches the message of a slot that waits for the next run of a job, and captures the job's name.
+var idleJobPattern = regexp.MustCompile(`service (\w+) still needs .* 'quorate job run' starts`)
+
+// followJobRun starts a job that one of messages names, and reports whether a remedy has worked during that run. The slots of
+// a job state their reasons only until the run times out.
+func (w *world) followJobRun(messages []string) bool {
+	return slices.ContainsFunc(messages, func(message string) bool {
+		groups := idleJobPattern.FindStringSubmatch(message)
+		if groups == nil || !isApplied(w.submitJobRun(groups[1])) {
+			return false
+		}
+		w.runRound(fullPace)
+		current := w.listWaitingSlots()
+		return len(current) == 0 || w.followAnyMessage(current)
+	})
 }
 
 // waitForChange reports whether listWaitingSlots ceases to return messages without the operator.
