@@ -29,7 +29,7 @@ func (p *Policy) RecordEcho(now time.Time, peer int, roundTrip time.Duration) {
 	}
 	echoes := &p.network.links[peer].echoes
 	copy(echoes[:], echoes[1:])
-	echoes[len(echoes)-1], p.network.links[peer].echoedUntil = roundTrip, now.Add(-roundTrip)
+	echoes[len(echoes)-1] = roundTrip
 	queueDelay, wasBackingOff := p.measureQueueDelay(), p.IsBackingOff()
 	if !wasBackingOff && queueDelay < backoffQueueDelay {
 		return
@@ -69,20 +69,4 @@ func (p *Policy) getBackoffAllowance() time.Duration {
 		return 0
 	}
 	return maxBackoffInterval + backoffQueueCount*p.backoff.queueDelay
-}
-
-// isOverdueByEchoes reports whether both other followers have echoed a ping that left long enough after startedAt. The
-// allowance of a backoff is for queues that grow. These echoes show what the queues have really cost, and the leader can
-// delay neither. Its own pings prove nothing, because they overtake its blocks.
-func (p *Policy) isOverdueByEchoes(now, startedAt time.Time, failedViewCount uint64) bool {
-	if !p.IsBackingOff() || p.view.leader == p.self {
-		return false
-	}
-	limit := doubleDuration(backoffResponseTimeout+costFactor*p.view.longestCost, failedViewCount) + p.measurePause(startedAt, now)
-	for peer := range p.peers {
-		if peer != p.self && peer != p.view.leader && p.network.links[peer].echoedUntil.Sub(startedAt) < limit {
-			return false
-		}
-	}
-	return true
 }

@@ -44,14 +44,9 @@ func (p *Policy) CheckLeader(now time.Time, progress *Progress) (hasFailed bool,
 	if p.isOnlyUnavailablePeer(now, p.view.leader) {
 		p.complain("it was unavailable")
 	}
-	blockTimeout, commitTimeout := p.getBlockTimeout(progress), p.getCommitTimeout(now, progress)
-	for _, current := range [...]timeout{blockTimeout, commitTimeout} {
-		if current.reason != "" && p.isOverdueByEchoes(now, current.startedAt, progress.FailedViewCount) {
-			p.complain(current.reason)
-		}
-	}
 	timeouts := [...]timeout{
-		blockTimeout, commitTimeout, p.getDrainTimeout(now, progress), p.getTermTimeout(progress), p.updateMarkTimeout(now, progress),
+		p.getBlockTimeout(progress), p.getCommitTimeout(now, progress), p.getDrainTimeout(now, progress), p.getTermTimeout(progress),
+		p.updateMarkTimeout(now, progress),
 	}
 	for _, current := range timeouts {
 		if current.reason == "" {
