@@ -24,6 +24,31 @@ The gaps are from the tester's script on real processes. Fifteen more runs with 
 
 **What belongs to HALT-17.** The sudden onset of that queue paused commits for 7 to 18 s with four healthy managers, in release 0.5.0 too.
 
-**What remains.** A second independent tester (a model) let the leader send pings and no blocks or votes, beside the same queue, built up slowly. Commits paused for 21.6 and 24.0 s,
-against 10.8 s in one run of release 0.5.0, so the backoff has made this case worse. With a queue of 0.5 s the gap was 7.0 s, and without one 0.3 s.
-The timeout of a block allows 2 s and four round trips of the queues, and the jitter adds one and a half more. `TestLeaderThatSendsOnlyPingsIsDetectedEarlyDuringABackoff` is expected to fail.
+**A leader that keeps sending pings.** A second independent tester (a model) let the leader send pings and no blocks or votes, beside the same queue, built up slowly. Commits paused for 21.6 and 24.0 s,
+so the backoff had made this case worse than in release 0.5.0. With a queue of 0.5 s the gap was 7.0 s, and without one 0.3 s.
+The timeout of a block allowed 2 s and four round trips of the queues, and the jitter added one and a half more: 15.3 s in all.
+
+**A second fix.** A follower without an uncommitted vote now complains if it has seen no header of the next block when both other followers have echoed a ping that left 3 s into the wait.
+The leader cannot delay those echoes, and they come later if the queues grow. The leader's own pings cannot serve as that proof: they overtake its blocks, and it can falsify their echoes.
+Its vote overtakes a block too, so an honest leader whose block is in transit keeps the whole allowance.
+
+**Tried.** Commit 54a3a720 applied that bound to every block and commit, announced or not, which a faulty leader could not evade. It deposed honest leaders, because a block
+above the smallest fragment window of 32 KiB takes several round trips. The next commit reverts it.
+
+| build | gap beside the faulty leader, in seconds | complaints about honest leaders, 6 clients | 16 clients |
+| --- | --- | --- | --- |
+| before | 21.6, 24.0 | 1, 2 | 4, 5 |
+| 54a3a720 | 9.1 to 13.1 in 8 runs | 7, 8 | 11, 17 |
+| **the second fix** | 12.5 to 12.7 in 5 runs | 0, 2 | 0, 2 |
+| release 0.5.0 | 5.9, 7.3, 7.4, 10.8 | | |
+
+These are real processes on a busy machine. For the last two columns, each client sent commands of 6 KB for 45 s to four honest managers beside the queue. Release 0.5.0 keeps deposing honest leaders on these links,
+with gaps of 3.8 to 6.5 s without a fault, against 2.4 to 3.4 s now. In virtual time, seven or eight runs each at 8 to 32 KiB/s showed no clear difference from the second fix.
+
+**Tests.** `TestLeaderThatSendsOnlyPingsIsDetectedEarlyDuringABackoff`, `TestLeaderThatMayBeHonestKeepsTheBackoffAllowance` and `TestProposalIsTimedFromTheLastCommitDuringABackoff`.
+
+**Cost of the second fix.** An honest leader can be replaced if its link alone delays its vote by over a second more than the other followers' links do.
+
+**What remains.** The view change and its first commit take about 5 s on these links, so the gap still exceeds 10 s. A leader that withholds the first block of its view, announces a block and withholds it,
+or leaves a block uncommitted still gets the whole allowance. That would pause commits for about 20 s, which was not run on real processes.
+`TestCommitsResumeWithin10SecondsOfAFaultyLeaderDuringABackoff` is expected to fail. The 16 clients also caused gaps of 12 to 33 s without a fault, before and after the second fix, which belongs to HALT-17.

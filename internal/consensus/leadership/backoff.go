@@ -29,7 +29,7 @@ func (p *Policy) RecordEcho(now time.Time, peer int, roundTrip time.Duration) {
 	}
 	echoes := &p.network.links[peer].echoes
 	copy(echoes[:], echoes[1:])
-	echoes[len(echoes)-1] = roundTrip
+	echoes[len(echoes)-1], p.network.links[peer].echoedUntil = roundTrip, now.Add(-roundTrip)
 	queueDelay, wasBackingOff := p.measureQueueDelay(), p.IsBackingOff()
 	if !wasBackingOff && queueDelay < backoffQueueDelay {
 		return
@@ -69,4 +69,23 @@ func (p *Policy) getBackoffAllowance() time.Duration {
 		return 0
 	}
 	return maxBackoffInterval + backoffQueueCount*p.backoff.queueDelay
+}
+
+// hasOmittedProposal reports whether the leader has proposed nothing, although it has had work since workSentAt. The
+// allowance of a backoff is for queues that grow, and for blocks that take several round trips. Neither explains a missing
+// vote of the leader, which overtakes its block, once both other followers have echoed a ping of backoffProposalTimeout
+// later. The leader can delay neither echo.
+func (p *Policy) hasOmittedProposal(now, workSentAt time.Time, progress *Progress) bool {
+	// An honest leader may be fetching the base of its view, or waiting for a commit.
+	if !p.IsBackingOff() || progress.IsNextBlockAnnounced || progress.IsFirstBlockMissing || progress.HasUncommittedVote {
+		return false
+	}
+	since := getLatest(workSentAt, p.view.uncommittedSince)
+	limit := backoffProposalTimeout + costFactor*p.view.longestCost + p.measurePause(since, now)
+	for peer := range p.peers {
+		if peer != p.self && peer != p.view.leader && p.network.links[peer].echoedUntil.Before(since.Add(limit)) {
+			return false
+		}
+	}
+	return true
 }

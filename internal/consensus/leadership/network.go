@@ -42,6 +42,8 @@ type link struct {
 	minimum, high time.Duration
 	// echoes holds the last results of RecordEcho, oldest first.
 	echoes [echoCount]time.Duration
+	// echoedUntil is the time of the last echo minus its round trip.
+	echoedUntil time.Time
 }
 
 func (l *link) addSample(sample time.Duration) {

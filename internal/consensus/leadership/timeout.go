@@ -8,6 +8,8 @@ type Progress struct {
 	Head *Block
 	// IsFirstBlockMissing means that Head is of an earlier view.
 	IsFirstBlockMissing bool
+	// IsNextBlockAnnounced means that a header or a vote has shown that the leader has proposed at the height after Head.
+	IsNextBlockAnnounced bool
 	// HasWork means that Head lacks work that the leader holds. It was sent the oldest at WorkSentAt, which is zero for
 	// work that Head itself has left.
 	HasWork    bool
@@ -44,8 +46,12 @@ func (p *Policy) CheckLeader(now time.Time, progress *Progress) (hasFailed bool,
 	if p.isOnlyUnavailablePeer(now, p.view.leader) {
 		p.complain("it was unavailable")
 	}
+	blockTimeout := p.getBlockTimeout(progress)
+	if blockTimeout.reason != "" && p.hasOmittedProposal(now, blockTimeout.startedAt, progress) {
+		p.complain(blockTimeout.reason)
+	}
 	timeouts := [...]timeout{
-		p.getBlockTimeout(progress), p.getCommitTimeout(now, progress), p.getDrainTimeout(now, progress), p.getTermTimeout(progress),
+		blockTimeout, p.getCommitTimeout(now, progress), p.getDrainTimeout(now, progress), p.getTermTimeout(progress),
 		p.updateMarkTimeout(now, progress),
 	}
 	for _, current := range timeouts {
