@@ -107,9 +107,10 @@ func TestPaddedPayloadIsInvalid(t *testing.T) {
 }
 
 // signDenseCommands returns the first commands of a session, each with almost the largest number of fields.
+// Those are not operations, whose own limit would end the block first.
 func signDenseCommands(chain *managertest.Chain, count uint64) (commands []*state.Command, signed []*api.SignedCommand) {
 	for sequence := range count {
-		command := chain.SignCommand(0, &api.Command{Sequence: sequence + 1, Operations: make([]*api.Operation, api.MaxMessageFields-16)})
+		command := chain.SignCommand(0, &api.Command{Sequence: sequence + 1, Preconditions: &api.Preconditions{Stacks: make([]string, api.MaxMessageFields-16)}})
 		commands, signed = append(commands, command), append(signed, command.Signed)
 	}
 	return commands, signed
