@@ -61,7 +61,8 @@ The other violations were false alarms, and the checker now permits these cases:
 
 - The second tasks of an administrator's rotation, and that of a move which an update stops, exceed the key's quota.
 - A release inherits the canary count of an unpromoted change of constraints.
-- A replica of a job counts its restarts anew after it has lost and regained its slot or its evicted task.
+- A replica of a global job counts its restarts anew after it has lost and regained its slot. The checker briefly permitted that after any eviction too, which a second reader (a model) showed to hide
+  [TASK-246](bugs/task-246-return-resets-restart-count.md).
 - A restored cluster does not know of replicas that only the old one had, and `service rollback` resumes an update that a restore has paused.
 - One block ends a move and stops the replacement, or assigns a job's first tasks and preempts them.
 

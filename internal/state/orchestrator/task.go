@@ -24,9 +24,13 @@ func (c *taskController) canReinstate(sl *store.Slot) bool {
 	return c.mayKeepTasks(w) && !c.rules.isExcluded(w, c.store.FindTask(sl.PredecessorID))
 }
 
-// reinstate returns the slot with its predecessor as its task again.
+// reinstate returns the slot with its predecessor as its task again. The slot keeps its count of restarts unless its revision changes.
 func (c *taskController) reinstate(sl *store.Slot) *store.Slot {
-	return store.Slot{TaskID: sl.PredecessorID, Revision: c.store.FindTask(sl.PredecessorID).Revision}.Settle()
+	next := store.Slot{TaskID: sl.PredecessorID, Revision: c.store.FindTask(sl.PredecessorID).Revision}
+	if next.Revision == sl.Revision && !c.store.IsBelowLevel6() {
+		next.Restart = sl.Restart
+	}
+	return next.Settle()
 }
 
 // removeSlot stops the tasks of a slot and deletes it.

@@ -3,7 +3,6 @@ package oracle
 import (
 	"cmp"
 	"fmt"
-	"slices"
 
 	"github.com/quorate/quorate/api"
 )
@@ -64,10 +63,6 @@ func (w *workloadWorld) registerJobTask(service *api.ServiceInfo, t *workloadTas
 	}
 	record := w.works[*t.work]
 	record.newestTaskID, record.isUnknown, w.features[featureJob] = t.id, false, true
-	if slices.ContainsFunc(w.listAssignedTasks(t.service), func(other *workloadTask) bool { return other.slot == t.slot && other.isDisplaced && other.id < t.id }) {
-		// The slot counts its restarts anew if the worker of that task returns, and is evicted again.
-		record.failureCount = 0
-	}
 	switch schedule := service.Spec.Schedule; {
 	case record.isCompletionKnown:
 		reportViolation(JobRepeated, "%v repeats the work that %v has completed", t, record.completedTask)
