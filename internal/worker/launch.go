@@ -31,7 +31,7 @@ type launcher struct {
 	ctx context.Context
 	// startingCount is the number of tasks that have entered phaseStarting within slowStartTimeout, and are still in it.
 	startingCount int
-	// lostTasks holds the held tasks that were reported as prepared, have lost that, and are not prepared again.
+	// lostTasks holds the held tasks that may have been reported as prepared, and are not prepared now. It is nil before the first pass.
 	lostTasks map[driver.Identity]bool
 }
 

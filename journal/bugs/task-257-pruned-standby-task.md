@@ -10,6 +10,27 @@
 
 **Cost.** One request a second for each held task. That pull also delays the worker's other moves. A prune in the last second before the commit, or after it, still needs the registry, like any restart.
 
-**Test.** `TestMoveStopsNoTaskAfterAPruneOfItsTargetWithoutARegistry`. No test has the slow pull.
+**Test.** `TestMoveStopsNoTaskAfterAPruneOfItsTargetWithoutARegistry`. `TestAgentCompletesNoMoveWhileItPreparesALostTaskAgain` has the slow pull.
 
 The same tester saw "the agent gives no valid description" for a failed preparation with several lines. They are now joined: `TestMoveReportsAFailedPreparationWithSeveralLines`.
+
+## A restart of the target's agent
+
+**Found by** an independent tester of this fix (a model), in 2 of 2 runs.
+
+**How it showed.** The prune ran while the target's agent was stopped, or the agent was killed after it, and the registry hung. The restarted agent was still pulling when it stated the move as complete. The move committed, and every start failed.
+
+**Cause.** The set of lost tasks was only in memory.
+
+**Fix.** Each held task of an agent's first authorized assignment counts as lost until this process has prepared it. Waiting for every unprepared held task would be simpler, but then the first pull for one move, or for an update, would delay another move whose replica is already stopped.
+
+**Cost.** After a restart, the pull of any task that was already held delays the completion of the moves to that worker.
+
+**Test.** `TestRestartedAgentCompletesNoMoveBeforeItHasPreparedItsHeldTasks`.
+
+## Remaining limits
+
+The same tester saw two further cases, which have no fix and no test.
+
+- Only the commit waits for the second pull. If that hangs, the move still stops the replica, which starts on its source again once the move is cancelled. The managers have no status update that withdraws a preparation.
+- The driver watches the container, and not its image. After `docker rmi -f` of the image alone, the move committed and the replica was down (one run). That is a start that fails only on the target, as in [TASK-255](task-255-move-ignores-shared-volumes.md).
