@@ -189,6 +189,8 @@ func (c currentWorkerRules) reconcileTask(w *store.Worker, t *store.Task, cause 
 	c.store.WriteSlot(s, t.Slot, &next)
 	if reinstates && c.tasks.isOutdated(s, next.TaskID) {
 		c.revisions.rules.revisitSlot(s, t.Slot, cause)
+	} else if reinstates {
+		c.revisions.resumeSuspendedBatch(s, cause)
 	}
 	c.work.scheduleService(s, cause)
 }

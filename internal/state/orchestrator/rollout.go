@@ -59,9 +59,29 @@ func (c *rolloutController) canResumeRollout(s *store.Service) bool {
 }
 
 // mustSuspendRollout reports whether a rollout ends without having run its revision, although it has tasks to replace.
-// Those are on evicted workers, and no other worker has room.
+// Those, or their successors, are on evicted workers, and no other worker has room.
 func (c currentRolloutRules) mustSuspendRollout(s *store.Service) bool {
-	return isRevisionUntried(s) && s.Rollout.Failures == 0 && (!s.IsGlobal() && s.HasOutdatedTasks() || awaitsEvictedWorkers(c.store, s))
+	return isRevisionUntried(s) && s.Rollout.Failures == 0 &&
+		(!s.IsGlobal() && s.HasOutdatedTasks() || hasVacatedBatch(c.store, s) || awaitsEvictedWorkers(c.store, s))
+}
+
+// canSuspendBatch reports whether a rollout of s can be suspended after it has stopped all outdated tasks.
+func canSuspendBatch(st *store.Store, s *store.Service) bool {
+	return !s.IsGlobal() && !s.Config.Spec.GetJob() && !st.IsBelowLevel6()
+}
+
+// hasVacatedBatch reports whether the rollout of s has replaced tasks, has a fallback, and has a slot that awaits a worker.
+func hasVacatedBatch(st *store.Store, s *store.Service) bool {
+	return canSuspendBatch(st, s) && s.Rollout.ReplacedTasks && s.PhaseCounts[store.PhaseVacant] > 0 && s.FindRetainedFallback(st) != nil
+}
+
+// resumeSuspendedBatch resumes a suspended rollout of s after a task of the current spec has been reinstated. That task may be
+// ready already, so that no batch takes its slot. The monitor period applies nevertheless.
+func (c *revisionController) resumeSuspendedBatch(s *store.Service, cause *api.Cause) {
+	if canSuspendBatch(c.store, s) && s.IsRolloutSuspended() {
+		c.resumeRollout(s, cause)
+		s.Rollout.ReplacedTasks = true
+	}
 }
 
 // awaitsNewSlots reports whether fillSlots has yet to try a replica that belongs to the rollout.

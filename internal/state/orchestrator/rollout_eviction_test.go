@@ -4,10 +4,8 @@ import (
 	"fmt"
 	"testing"
 
-	"github.com/samber/lo"
-
 	"github.com/quorate/quorate/api"
-	"github.com/quorate/quorate/internal/verify/knownissue"
+	"github.com/quorate/quorate/internal/wire/statepb"
 )
 
 // newLostBatchSimulation has updated all replicas to the image v2 in one batch. Their only eligible worker, worker-0, has then
@@ -39,7 +37,36 @@ func TestUpdateBeforeAnEvictionIsMonitoredWhenTheWorkerReturns(t *testing.T) {
 			s.setWorkersDown(false, 0)
 			s.failTaskOfImage("v2")
 			s.runSteps(30)
-			knownissue.ExpectFailure(t, "TASK-247", lo.Validate(s.countImages()["v1"] == 1, "the failed update is not rolled back"))
+			s.requireRolloutState(stateRolledBack)
+			s.requireCounts(s.countImages(), map[string]int{"v1": 1})
 		})
 	}
+}
+
+func TestUpdateBeforeAnEvictionIsMonitoredIfItsTaskReturnsReady(t *testing.T) {
+	s := newLostBatchSimulation(t, false)
+	s.applyStatusUpdates(&statepb.TaskStatusUpdate{TaskId: s.listAssignedTasks("web")[0].GetId(), Started: true, Healthy: true})
+	s.setWorkersDown(false, 0)
+	s.failTaskOfImage("v2")
+	s.runSteps(30)
+	s.requireRolloutState(stateRolledBack)
+	s.requireCounts(s.countImages(), map[string]int{"v1": 1})
+}
+
+func TestUpdateBeforeAnEvictionIsMonitoredOnANewWorker(t *testing.T) {
+	s := newLostBatchSimulation(t, true)
+	s.addWorkers(2, 1, nil)
+	s.failTaskOfImage("v2")
+	s.runSteps(30)
+	s.requireRolloutState(stateRolledBack)
+	s.requireCounts(s.countImages(), map[string]int{"v1": 1})
+}
+
+func TestWorkingUpdateBeforeAnEvictionCompletesWhenTheWorkerReturns(t *testing.T) {
+	s := newLostBatchSimulation(t, false)
+	s.setWorkersDown(false, 0)
+	s.runSteps(30)
+	s.requireRolloutState(stateCompleted)
+	s.requireCounts(s.countImages(), map[string]int{"v2": 1})
+	s.require(len(s.fleet.store.LookUpService("web").Config.Retained) == 0, "the completed rollout retains revisions")
 }
