@@ -102,3 +102,17 @@ Complaints without a real delay give it nothing.
 
 Five files with failing inputs of a property test had been committed with it. They are deleted, and Git ignores such files. Only one script remains in `internal/e2e/knownissues`, so the helpers of the others are
 deleted too. That script had [stopped working](bugs/test-42-reproduction-refused-by-the-client.md).
+
+## Tests that the later fixes of level 6 have changed
+
+An independent reader (a model) compared the tests of 85f9ab9f with those of a7378988.
+
+| Change | Verdict |
+| --- | --- |
+| The workload checker lets a job's replica count its restarts anew | It hid [TASK-246](bugs/task-246-return-resets-restart-count.md), and is undone except for the lost slots of global jobs. |
+| The checker's other exemptions | None hides a bug that the reader could find. That of an administrator's rotation ends later than it needs to. |
+| The planted bug "a lost stopping task hides a second task" | Its expression is deleted. Both successors are caught, and its seed stays. |
+| `TestDockerContainersOutsideTheRouterCannotReachEachOther` | As strict. It also accepts "no route to host", because the bridge's ports are isolated. |
+| `TestUpdateState`, `TestScheduledJobWithARestartWindowGetsAllItsAttempts`, `TestDeployOfAJobWaitsForItsContainer` | As strict. They follow CLIENT-96. |
+| The oracle runs a job that a message names; the test of NET-117 | The first still reports a stuck slot, and the second is stricter. |
+| `TestBlockEndsAfterTheRoundThatReachesItsOperationTarget`, and the commands of `TestFieldsOfAPayloadAreBoundedTogether`, which now have preconditions instead of operations | Not checked by a second reader. |

@@ -1,4 +1,4 @@
-# TASK-244: the resources of a claim went to another slot of its service
+# TASK-244: the resources of a claim went to another slot of its service (partly fixed)
 
 **Found by** an independent tester of recent fixes (a model).
 
@@ -14,3 +14,6 @@ The new replica then no longer fitted, its claim had ended, and `low` replicas t
 **Cost.** In such a turn, each placement reads up to 64 vacant slots, and one more for each claim.
 
 **Not examined.** `findVacantSlot` prefers the slot of a claim only if it has a predecessor. No test completes the claim of a slot that waits for its volumes while another slot of its service is vacant.
+
+**What remains.** With batches of one, an independent tester of the fixes (a model) still saw five preemptions where four suffice. The held successor of the first slot is cancelled when the second starts, and a `low` replica takes its resources.
+In the simulation it takes up to ten if the newest victim exits first. No fix was attempted. `TestEnlargementAndScaleUpInBatchesPreemptOnlyWhatTheyNeed` is expected to fail.

@@ -1,4 +1,4 @@
-# TASK-252: an update after a suspended rollback fell back to the undone release
+# TASK-252: an update after a suspended rollback fell back to the undone release (partly fixed)
 
 **Found by** the [workload histories](../workload-histories.md), in about one of 30,000.
 
@@ -16,3 +16,6 @@ So is a rollback to any other revision that differs only in secret versions, whi
 
 **A later finding.** An update also fell back to the undone release if the rollback's target had lost its last task to a preemption in its first seconds, and so counted as unproven. A preemption now preserves
 the outcome, as a scale to 0 does. `TestRevisionWhoseLastTaskIsPreemptedHasSucceeded` shows it.
+
+**What remains.** An independent tester of the fixes (a model) deployed only a label after the suspended rollback. The next failed update then returned to the undone release, in 2 of 2 runs. By reading, such a
+revision does not move the fallback, and ends the state that `isLeavingFallback` reads. No fix was attempted. `TestLabelAfterASuspendedRollbackKeepsItsTargetAsTheFallback` is expected to fail.
