@@ -1,7 +1,6 @@
 package oracle
 
 import (
-	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -18,7 +17,7 @@ func TestRunOfAnIdleJobRevealsTheRemedyOfAGlobalTask(t *testing.T) {
 func TestMessageOfAPendingRunWithoutReplicasNamesARemedy(t *testing.T) {
 	var err error
 	if violation := GenerateHistory(7000763, WithControls).Run(NewStatistics()); violation != nil {
-		err = fmt.Errorf("%v", violation)
+		err = violation
 	}
 	knownissue.ExpectFailure(t, "TASK-248", err)
 }
