@@ -115,4 +115,4 @@ An independent reader (a model) compared the tests of 85f9ab9f with those of a73
 | `TestDockerContainersOutsideTheRouterCannotReachEachOther` | As strict. It also accepts "no route to host", because the bridge's ports are isolated. |
 | `TestUpdateState`, `TestScheduledJobWithARestartWindowGetsAllItsAttempts`, `TestDeployOfAJobWaitsForItsContainer` | As strict. They follow CLIENT-96. |
 | The oracle runs a job that a message names; the test of NET-117 | The first still reports a stuck slot, and the second is stricter. |
-| `TestBlockEndsAfterTheRoundThatReachesItsOperationTarget`, and the commands of `TestFieldsOfAPayloadAreBoundedTogether`, which now have preconditions instead of operations | Not checked by a second reader. |
+| `TestBlockEndsAfterTheRoundThatReachesItsOperationTarget`, and the commands of `TestFieldsOfAPayloadAreBoundedTogether`, which now have preconditions instead of operations | Another reader (a model) found the second as strict, and the first weaker but made up for by the new test of HALT-147. No test has a block with a command above the limit of operations any more. |
